@@ -38,13 +38,8 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
 | [bounds-6](bugs/bounds-6.md) | the log names another command than the up arrow ran |  |
 | [clientside-3](bugs/clientside-3.md) | a terminal that ends on an emulator leaves no history file |  |
-| [drivers-6](bugs/drivers-6.md) | a copy sends Ctrl-C before a `cd` that follows slow programs and a second sleep |  |
-| [drivers-7](bugs/drivers-7.md) | on an overloaded host, a replayed Ctrl-C discards a line that `cat` had written |  |
-| [echoes-1](bugs/echoes-1.md) | a replay runs a pasted line that the emulator skipped after Ctrl-C |  |
-| [echoes-2](bugs/echoes-2.md) | an interrupted condition can close its session |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [histfile-5](bugs/histfile-5.md) | a second terminal's Up logs a command that has not run |  |
-| [interrupts-2](bugs/interrupts-2.md) | a replay sends Ctrl-C too early, or misses a loop | interrupts-3 |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
 | [journal-4](bugs/journal-4.md) | confirmed writes can fail to reach any slot |  |
 | [journal-7](bugs/journal-7.md) | a paused proxy's sessions stall for 30 s |  |
@@ -59,12 +54,9 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [journal-62](bugs/journal-62.md) | evidence is old or partial |  |
 | [journal-63](bugs/journal-63.md) | `stat` shows a replay's change and birth times |  |
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
-| [migration-1](bugs/migration-1.md) | a migration restarts the timeout of a waiting connection |  |
-| [protocols-4](bugs/protocols-4.md) | writes on a third-party cheap decoy reach no slot |  |
 | [restore-storm](bugs/restore-storm.md) | a login times out while many suspended slots are restored |  |
 | [retype-3](bugs/retype-3.md) | a typed-ahead Tab prevents the handoff |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
-| [signals-1](bugs/signals-1.md) | the end of a split drops a write that was still readable |  |
 | [signals-5](bugs/signals-5.md) | a line of a removed history file is recalled |  |
 
 ## No promise broken, or no fix possible
@@ -195,6 +187,10 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [drivers-3](bugs/drivers-3.md) | `backend_start` is the time of the replay, not of the login |  |
 | [drivers-4](bugs/drivers-4.md) | a temporary table named `text` prevented the handoff |  |
 | [drivers-5](bugs/drivers-5.md) | Ctrl-C in a redirected brace group changed the file in a replay |  |
+| [drivers-6](bugs/drivers-6.md) | a copy sends Ctrl-C before a `cd` that follows slow programs and a second sleep |  |
+| [drivers-7](bugs/drivers-7.md) | on an overloaded host, a replayed Ctrl-C discards a line that `cat` had written |  |
+| [echoes-1](bugs/echoes-1.md) | a replay runs a pasted line that the emulator skipped after Ctrl-C |  |
+| [echoes-2](bugs/echoes-2.md) | an interrupted condition can close its session |  |
 | [echoes-3](bugs/echoes-3.md) | a refusal hides the only logged copy of an earlier file |  |
 | [erased-fences](bugs/erased-fences.md) | an erased capture node forgot its fences |  |
 | [exports-1](bugs/exports-1.md) | the loser of a handoff repeated a file that had two versions |  |
@@ -265,6 +261,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [host-restart](bugs/host-restart.md) | logins were closed while their full host restarted |  |
 | [index-version-4](bugs/index-version-4.md) | an upgrade left the index of version 4 behind |  |
 | [interrupts-1](bugs/interrupts-1.md) | a copy sent Ctrl-C before a slow command's `cd` |  |
+| [interrupts-2](bugs/interrupts-2.md) | a replay sends Ctrl-C too early, or misses a loop | interrupts-3 |
 | [journal-26](bugs/journal-26.md) | kernel buffers exceed a slot's memory limit |  |
 | [journal-3](bugs/journal-3.md) | two acknowledged writes of a split visit raced |  |
 | [journal-5](bugs/journal-5.md) | a lost slot is replayed into other state |  |
@@ -328,6 +325,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [manual-3](bugs/manual-3.md) | after an upgrade, an earlier SSH persona prevented handoffs |  |
 | [metakeys-1](bugs/metakeys-1.md) | a stalled command beside a terminal ended the copies of a session |  |
 | [metakeys-2](bugs/metakeys-2.md) | printed text was taken for a continuation prompt | metakeys-3 |
+| [migration-1](bugs/migration-1.md) | a migration restarts the timeout of a waiting connection |  |
 | [operate-1](bugs/operate-1.md) | a full host's restored directory rolled visits back |  |
 | [operate-2](bugs/operate-2.md) | controllers on backups lost later changes for good |  |
 | [operate-3](bugs/operate-3.md) | an upload that paused for 15 minutes stayed partial |  |
@@ -371,6 +369,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [promises5-1](bugs/promises5-1.md) | during a full host's fault, SSH accepts a replaced password |  |
 | [protocols-1](bugs/protocols-1.md) | confirmed SFTP uploads are empty or swapped at the next login |  |
 | [protocols-2](bugs/protocols-2.md) | the emulator confirms changes that a slot refuses (also protocols-3) | protocols-3 |
+| [protocols-4](bugs/protocols-4.md) | writes on a third-party cheap decoy reach no slot |  |
 | [protocols-5](bugs/protocols-5.md) | translation changes a user's data (also protocols-6, protocols-7) | protocols-6 |
 | [protocols-7](bugs/protocols-7.md) | a `tar` download names a temporary directory from before the handoff |  |
 | [protocols-9](bugs/protocols-9.md) | a channel's close discarded unread stdin |  |
@@ -449,6 +448,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [shells-10](bugs/shells-10.md) | a window change after a paste prevented every handoff |  |
 | [shells-11](bugs/shells-11.md) | a login is closed if its agent restarts before its full host |  |
 | [short-sleep](bugs/short-sleep.md) | the host's load decides what a refusal reverts after a short `sleep` |  |
+| [signals-1](bugs/signals-1.md) | the end of a split drops a write that was still readable |  |
 | [signals-2](bugs/signals-2.md) | the pacing of a raw-mode program's input has no bound |  |
 | [signals-3](bugs/signals-3.md) | the replay of a held Ctrl-C exceeds the hold |  |
 | [signals-4](bugs/signals-4.md) | a retyped line loses non-ASCII text after a Tab |  |

@@ -37,19 +37,37 @@ func (m *Machine) sendBarrier(l *leg) (number int) {
 	return l.flow.barriers.sentCount
 }
 
-// waitForSleep precedes the replay of entry, an output. If that reports a command's first
-// sleep, the command's timers count from when l has reached it, however slow it was.
+// isSleep reports whether an emulator's output for a running command may mark the start of a sleep.
+func isSleep(output protocol.Message) bool {
+	return output.Has(protocol.Approximate) && !output.Has(protocol.End)
+}
+
+// waitForSleep precedes the replay of entry, an output. If that starts a sleep, l must reach it before a
+// later input can interrupt the command. Its timers then count from that moment, however slow l was.
 func (m *Machine) waitForSleep(l *leg, entry transcript.Entry) (isReached bool) {
 	b := &l.flow.barriers
-	if !b.isSupported || !entry.Message.Has(protocol.Approximate) || entry.Message.Has(protocol.End) {
+	if l.tier != protocol.Full || !isSleep(entry.Message) {
 		return true
 	}
 	p := l.replay.ensureProgress(entry.Message.Channel)
-	if p.maySleep || p.openCount == 0 {
+	if !p.isRunning || entry.Time-p.inputTime > longMargin && !m.hasDiverged() {
 		return true
 	}
-	if isReached = m.waitForBarrier(l, &b.sleepNumber); isReached {
-		p.commandLag, b.sleepNumber = max(p.commandLag, m.now-p.inputTime), 0
+	if p.maySleep || entry.Time-p.inputTime > shortMargin/2 { // A short sleep has no mark.
+		p.laterSleepTime = entry.Time
+	}
+	dueTime := entry.Time + p.commandLag
+	if !b.isSupported {
+		dueTime += shortMargin
+	}
+	if c := l.ensureChannel(p.number); p.laterSleepTime > 0 && c.actual.endCount <= c.expected.endCount && !m.waitUntil(l, dueTime) {
+		return false
+	}
+	if isReached = m.waitForBarrier(l, &b.sleepNumber); isReached && b.isSupported {
+		p.commandLag = max(p.commandLag, m.now-entry.Time)
+	}
+	if isReached {
+		b.sleepNumber = 0
 	}
 	return isReached
 }

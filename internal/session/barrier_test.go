@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
 )
 
 func TestSlowSlotDelaysTheInputThatFollowsASilentWrite(t *testing.T) {
@@ -38,4 +39,29 @@ func TestSlowSlotDelaysTheInputThatFollowsASilentWrite(t *testing.T) {
 	h.expectEffects("send 1 ")
 	answerBarrier()
 	h.expectEffects("send 1 write new")
+}
+
+func TestInterruptWaitsForTheLastSleepOfASlowSlot(t *testing.T) {
+	h := newHarness(t, Options{})
+	h.sendOnChannel(1, "sleeps", protocol.Interactive|protocol.Submit)
+	for _, duration := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond} {
+		h.printOnChannel(0, 1, "", protocol.Approximate)
+		h.advanceClock(duration)
+	}
+	h.advanceClock(0)
+	h.machine.dispatchInput(&headInput{message: protocol.Message{Channel: 1, Kind: shell.KindData, Flags: protocol.Interactive, Data: []byte("\x03")}})
+	h.greetingFlags = protocol.Emulated
+	h.beginLateHandoff()
+	h.expectEffects("send 1 sleeps", "send 1 ")
+	// The programs before each sleep take the slot 5 s.
+	for _, delay := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond} {
+		h.advanceClock(5 * time.Second)
+		h.machine.HandleOutput(h.now, 1, protocol.NewBarrier())
+		h.advanceClock(delay - 1)
+		h.expectEffects()
+		h.advanceClock(1)
+		h.expectEffects("send 1 ")
+	}
+	h.machine.HandleOutput(h.now, 1, protocol.NewBarrier())
+	h.expectEffects("send 1 \x03", "commit decoy1 handoff")
 }

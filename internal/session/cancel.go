@@ -22,8 +22,7 @@ func (m *Machine) replayCancels() {
 		}
 		cancel, isCanceled := m.findCancel(c.expected.getFirstReply())
 		// An early cancel saves the statement's duration, but may hit an earlier statement of the same input.
-		hasDiverged := m.failover.divergenceCount > 0 || len(m.handoff.divergedDecoys) > 0
-		if isCanceled && m.isReadOnlyCommand(c.getCommand()) && (!hasDiverged || m.waitUntil(l, l.replay.entryTime+l.replay.primaryLatency)) {
+		if isCanceled && m.isReadOnlyCommand(c.getCommand()) && (!m.hasDiverged() || m.waitUntil(l, l.replay.entryTime+l.replay.primaryLatency)) {
 			l.canceledOffset = l.replay.offset
 			m.sendToLeg(l, cancel)
 		}

@@ -171,10 +171,7 @@ func (m *Machine) inspectOutput(x *exchange, output protocol.Message) {
 		}
 	}
 	isUnsupported := output.Has(protocol.Unsupported)
-	if output.Has(protocol.Approximate) && !x.maySleep {
-		m.observeSleep(x)
-	}
-	x.maySleep = output.Has(protocol.Approximate) || x.maySleep && !isUnsupported
+	x.maySleep = x.submitted && isSleep(output) || x.maySleep && !output.IsRefusal()
 	if x.unsupported && (x.isRefused || !output.IsRefusal()) || !isUnsupported && (x.escalated || x.vote != nil || x.isEcho(output)) {
 		return
 	}

@@ -74,7 +74,7 @@ func (m *Machine) isAheadOfReplay(l *leg, channelNumber uint32) bool {
 		return false
 	}
 	leadSize := c.actual.dataSize - c.expected.dataSize
-	if m.failover.divergenceCount > 0 || len(m.handoff.divergedDecoys) > 0 {
+	if m.hasDiverged() {
 		return leadSize > emulatorBufferSize // The primary's program may have run that far ahead.
 	}
 	return leadSize > 0

@@ -157,8 +157,6 @@ func (m *Machine) getDispatchTime(head *headInput) time.Duration {
 	switch {
 	case !head.isSet, len(m.exchanges) >= pipelineLimit && !input.Has(protocol.Continue):
 		return Never
-	case m.hasUnrecordedLateWrite():
-		return Never
 	case m.tier == protocol.Full || head.isClassified:
 		return 0
 	case input.Has(protocol.Script) && !m.primary.hasGreeted:

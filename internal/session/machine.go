@@ -62,8 +62,6 @@ type Machine struct {
 	visit       visitState
 	refusals    refusalState
 	log         deltaLog
-	// concurrentOffsets lists the commands that slept at the same time as an earlier one.
-	concurrentOffsets []int64
 	// savedHistories holds the lines that each terminal can recall from its start.
 	savedHistories map[uint32]string
 	// failureCount counts the primaries that failed since the last delivered output.

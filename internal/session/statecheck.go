@@ -6,7 +6,6 @@ import (
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
-	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/session/transcript"
 )
 
@@ -78,14 +77,16 @@ func (m *Machine) checkIdleState(l *leg, entry transcript.Entry) {
 		m.sendStateCheck(l)
 	}
 	// An interrupted command may have run further than on the primary, which no delta shows.
-	isInterrupt := input.Has(protocol.Interactive) && shell.HasSignalKey(input.Data)
-	l.check.isDue = l.check.isDue || isInterrupt && m.log.accepted.count > 0 && !m.visit.isStale && l.tier == protocol.Full
+	l.check.isDue = l.check.isDue || isSignalKey(input) && m.log.accepted.count > 0 && !m.visit.isStale && l.tier == protocol.Full
 }
 
-// checkFinalState precedes the promotion of l, which is synchronized. l is ahead of the
-// primary in a running command, unless that sleeps or has not been submitted.
+// checkFinalState precedes the promotion of l, which is synchronized. Its progress in a running
+// command is known to be the primary's only if that sleeps, and has no undelivered output.
 func (m *Machine) checkFinalState(l *leg) {
-	if !slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.submitted && !x.maySleep }) {
+	isUnsettled := func(x *exchange) bool {
+		return x.submitted && (!x.maySleep || m.primary == nil || !m.primary.ensureChannel(x.channel).actual.isEmpty())
+	}
+	if !slices.ContainsFunc(m.exchanges, isUnsettled) {
 		m.sendStateCheck(l)
 	}
 }

@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/session/transcript"
 )
 
 // A replay omits idle time, so an input could overtake a command that is still
 // running. A follower therefore gets an input only once it has printed what the
 // primary had printed by then, and has had the time for the writes that it had made.
+// A mistake costs one replay, since the state check finds it. The next replay keeps the original delays.
 
 const (
 	// Output that follows its channel's last input by over shortMargin is attributed to a timer.
@@ -27,11 +29,12 @@ type channelProgress struct {
 	commandLag, inputLag time.Duration
 	inputTime            time.Duration
 	text, write          milestone
-	maySleep             bool
-	// keyTime keeps Ctrl-C from reaching a shell between a text and the start of its next program.
-	keyTime time.Duration
-	// textLag is how much later than the primary the follower printed that text.
-	textLag time.Duration
+	// isRunning is set from a command until its end.
+	isRunning, maySleep bool
+	// signalKey is set while such a key waits for the start of the program that it ends.
+	signalKey milestone
+	// laterSleepTime is the start of the command's last sleep that follows another, or 0.
+	laterSleepTime time.Duration
 	// isBuffered is set once text has failed to arrive, as from a program that buffers it.
 	isBuffered bool
 	// scriptLines holds the latest lines of a script on a full machine. Output may answer any of them.
@@ -69,41 +72,17 @@ func countOpenExchanges(count int, direction protocol.Direction, message protoco
 	}
 }
 
-// observeSleep is given an exchange whose command has begun to sleep on the emulator.
-// The writes of two such commands keep their order only if their starts keep their distance.
-func (m *Machine) observeSleep(x *exchange) {
-	isSleepingWriter := func(other *exchange) bool {
-		return other.maySleep && other.submitted && !m.policy.IsReadOnly(other.pacedInput)
-	}
-	if x.submitted && slices.ContainsFunc(m.exchanges, isSleepingWriter) && !m.policy.IsReadOnly(x.pacedInput) {
-		index, _ := slices.BinarySearch(m.concurrentOffsets, x.submitOffset)
-		m.concurrentOffsets = slices.Insert(slices.Clip(m.concurrentOffsets), index, x.submitOffset)
-	}
-}
-
-// hasUnrecordedLateWrite reports whether a sleeping command has made a write, as during a
-// hold, that must enter the transcript before the next input.
-func (m *Machine) hasUnrecordedLateWrite() bool {
-	if m.tier == protocol.Full || !m.speculation.hasUnsupported || m.undeliveredSize >= sendWindow {
-		return false
-	}
-	return slices.ContainsFunc(m.primary.channels, func(c *channel) bool {
-		x := m.findOldestExchange(c.number)
-		return x != nil && x.maySleep && slices.ContainsFunc(c.actual.messages, func(output protocol.Message) bool { return output.Has(protocol.Persistent) })
-	})
-}
-
 // trackInput is given each entry that l is sent.
 func (m *Machine) trackInput(l *leg, entry transcript.Entry) {
 	input, lag := entry.Message, m.now-entry.Time
 	l.replay.maximumLag = max(l.replay.maximumLag, lag)
-	if !l.isVoter() && (m.failover.divergenceCount > 0 || len(m.handoff.divergedDecoys) > 0) {
+	if !l.isVoter() && m.hasDiverged() {
 		if duration := m.policy.GetJobDuration(input); duration > 0 {
 			l.replay.jobs = append(l.replay.jobs, milestone{time: entry.Time + duration, lag: lag})
 		}
 	}
 	p := l.replay.ensureProgress(input.Channel)
-	p.inputTime, p.inputLag = entry.Time, lag
+	p.inputTime, p.inputLag, p.signalKey = entry.Time, lag, milestone{}
 	p.unread.isClosed = p.unread.isClosed || m.isReaderClose(input)
 	if m.tier == protocol.Full && input.Has(protocol.Submit) && input.Has(protocol.Continue) && input.Has(protocol.Stream) {
 		p.scriptLines = append(append(p.scriptLines, input.Command...), '\n')
@@ -115,6 +94,7 @@ func (m *Machine) trackInput(l *leg, entry transcript.Entry) {
 	if isTimed(input) && (p.openCount == 0 || !input.Has(protocol.Interactive)) {
 		p.commandLag = lag
 	}
+	p.isRunning = p.isRunning || input.Has(protocol.Submit)
 	p.openCount = countOpenExchanges(p.openCount, protocol.Input, input)
 	l.replay.dropIdleChannels()
 }
@@ -133,9 +113,9 @@ func (l *leg) trackOutput(entry transcript.Entry) {
 	if output.Has(protocol.Stream) && !output.Has(protocol.Opaque) && p.openCount > 0 && !p.isBuffered {
 		p.text = reached
 	}
-	p.maySleep = p.maySleep || output.Has(protocol.Approximate)
+	p.maySleep = p.maySleep || p.isRunning && isSleep(output)
 	if output.Has(protocol.End) {
-		p.text, p.write, p.isBuffered, p.maySleep = milestone{}, milestone{}, false, false
+		p.text, p.write, p.isBuffered, p.maySleep, p.isRunning, p.laterSleepTime = milestone{}, milestone{}, false, false, false, 0
 		l.ensureChannel(output.Channel).lineCount, p.lineCount = p.lineCount, 0
 	}
 	p.openCount = countOpenExchanges(p.openCount, protocol.Output, output)
@@ -153,24 +133,23 @@ func (m *Machine) waitForProgress(l *leg, entry transcript.Entry) (isReached boo
 			return false
 		}
 	}
-	_, isConcurrent := slices.BinarySearch(m.concurrentOffsets, l.replay.offset)
 	input := entry.Message
 	isBulk := input.Has(protocol.Opaque) && !input.Has(protocol.Interactive) || input.Kind == m.policy.GetChannelKinds().EOF
 	for index := range l.replay.channels {
 		p := &l.replay.channels[index]
-		if isConcurrent && p.maySleep && !m.waitUntil(l, entry.Time+p.commandLag) {
+		if p.maySleep && !l.isVoter() && m.hasDiverged() && !m.waitUntil(l, entry.Time+p.commandLag) {
 			return false
 		}
 		isOwn := p.number == input.Channel
 		if p.text.isSet && (isOwn || input.Has(protocol.Submit)) && !m.waitForText(l, p, isTimed(input)) {
 			return false
 		}
-		if isOwn && input.Has(protocol.Interactive) && !m.waitForKeyTime(l, p, entry) {
-			return false
-		}
 		// A channel serves its requests and the lines of its script in order.
 		isQueued := isBulk || isOwn && isTimed(input) && !input.Has(protocol.Interactive)
 		if (p.write.isDelayed || !isQueued) && !m.waitForWrite(l, p, entry.Time) {
+			return false
+		}
+		if isOwn && isSignalKey(input) && !m.waitForProgram(l, p, entry.Time) {
 			return false
 		}
 	}
@@ -216,22 +195,34 @@ func (m *Machine) waitForText(l *leg, p *channelProgress, isCommand bool) (isRea
 		}
 		p.isBuffered = true
 	}
-	if !l.isSynchronous {
-		arrivalTime := l.ensureChannel(p.number).arrivalTime
-		p.keyTime, p.textLag = arrivalTime+shortMargin/2, arrivalTime-p.text.time
-	}
 	p.text = milestone{}
 	return true
 }
 
-// waitForKeyTime keeps the keys of entry from being later than on the primary, which would move them
-// past a write or the end of their command.
-func (m *Machine) waitForKeyTime(l *leg, p *channelProgress, entry transcript.Entry) (isReached bool) {
-	lag := p.textLag
-	if p.maySleep && p.keyTime > 0 { // The command's timers count from its first sleep, which may follow the text.
-		lag = max(lag, p.commandLag)
+func isSignalKey(input protocol.Message) bool {
+	return input.Has(protocol.Interactive) && shell.HasSignalKey(input.Data)
+}
+
+// waitForProgram keeps a signal key from reaching a shell between two of its programs, or in an earlier sleep.
+func (m *Machine) waitForProgram(l *leg, p *channelProgress, keyTime time.Duration) (isReached bool) {
+	if l.isSynchronous || !p.isRunning {
+		return true
 	}
-	return m.waitUntil(l, min(p.keyTime-p.textLag, entry.Time+shortMargin/2)+lag)
+	if p.laterSleepTime > 0 && !m.waitUntil(l, min(keyTime, p.laterSleepTime+longMargin/2)+p.commandLag) {
+		return false
+	}
+	if l.flow.barriers.isSupported {
+		return m.waitForBarrier(l, &p.signalKey.barrierNumber)
+	}
+	if !p.signalKey.isSet {
+		p.signalKey = milestone{isSet: true, time: m.now}
+	}
+	return m.waitUntil(l, p.signalKey.time+shortMargin/2)
+}
+
+// hasDiverged reports whether a follower has, after which replays keep the original delays.
+func (m *Machine) hasDiverged() bool {
+	return m.failover.divergenceCount > 0 || len(m.handoff.divergedDecoys) > 0
 }
 
 // waitForWrite precedes what happened at eventTime on the primary. No output shows

@@ -2,28 +2,22 @@ package faults_test
 
 import (
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
+	"decoysplice/internal/lab/labtest"
 )
 
 func TestStoppingProxyGetsNoNewConnections(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, "ssh", lab.Options{ReturnTTL: time.Hour})
-	for _, node := range c.nodes {
-		if strings.HasPrefix(node.Name, "full-host") {
-			testenv.RequireNoError(t, c.Pause(node.Name))
-		}
-	}
-	// The stop waits 35 s for a full machine to take this write.
-	conn, shell := c.connectShell()
-	_, err := runCommand(shell, "echo a > /tmp/a")
-	testenv.RequireNoError(t, err)
-	ownerName := c.findSession(conn).proxy
+	failpoints := labtest.BuildWithFailpoints(t)
+	c := startWithFailpoints(t, failpoints, lab.Options{})
+	failpoints.Set("before-stop")
+	defer failpoints.Clear("before-stop")
+	const ownerName = "proxy-1"
 	owner := c.nodes[slices.IndexFunc(c.nodes, func(node lab.Node) bool { return node.Name == ownerName })]
 	countUnreadyTables := func() int { return c.countLogLines("switch-1", ownerName+":unready") }
 	initialCount := countUnreadyTables()
@@ -39,5 +33,5 @@ func TestStoppingProxyGetsNoNewConnections(t *testing.T) {
 		}
 		return true
 	})
-	_ = c.Kill(ownerName) // It may have exited.
+	testenv.RequireNoError(t, c.Kill(ownerName))
 }

@@ -51,8 +51,15 @@ func TestOverlappingGenericConnectionsWithoutReadOnlyStayOpen(t *testing.T) {
 	first := v.dial(1)[0]
 	expectContains(t, runRequest(first, `EVAL "return 1" 0`), "-NOPERM") // No full host reproduces that.
 	second := v.dial(1)[0]
-	for _, socket := range []net.Conn{second, first, second, first} {
+	for index, socket := range []net.Conn{second, first, second, first} {
 		expectEqual(t, runRequest(socket, "PING"), "+PONG")
+		expectEqual(t, runRequest(socket, "RPUSH list a"), fmt.Sprint(":", index+1))
+	}
+	first.Close()
+	second.Close()
+	for range 3 {
+		v.waitForCloses()
+		expectEqual(t, v.runRedis("LLEN list"), ":4")
 	}
 }
 

@@ -138,7 +138,7 @@ var refusedWrites = map[string]func(m *multiplexer){
 	},
 }
 
-// divergentWrites are like refusedWrites, but print what no replay does, so that only a copy can save them.
+// divergentWrites are like refusedWrites, but print what no replay does, so that no handoff succeeds.
 var divergentWrites = map[string]func(m *multiplexer){
 	"a refused job":              typeRefusedKeys(trigger + " &\r"),
 	"a refused line typed ahead": typeRefusedKeys("sleep 2\rrm /tmp/f; " + trigger + "\r"),
@@ -210,6 +210,14 @@ func (v visitor) drainFullMachine() {
 	testenv.WaitUntil(v.t, "no slot is available", func() bool {
 		sourceIndex++
 		return v.withSource(sourceIndex).runOnce(trigger) != triggerReply
+	})
+}
+
+func (v visitor) waitForFreeSlot() {
+	sourceIndex := 200
+	testenv.WaitUntil(v.t, "a slot is available", func() bool {
+		sourceIndex++
+		return v.withSource(sourceIndex).runOnce(trigger) == triggerReply
 	})
 }
 

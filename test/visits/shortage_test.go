@@ -64,10 +64,7 @@ func TestWritesSurviveASlotShortage(t *testing.T) {
 
 	t.Log("a later handoff has the writes of all connections")
 	c.RunCLI(t, "drain", "full-1", "--undo")
-	testenv.WaitUntil(t, "a slot is available", func() bool {
-		sourceIndex++
-		return v.withSource(sourceIndex).runOnce(trigger) == triggerReply
-	})
+	v.waitForFreeSlot()
 	writer.expectLine(trigger, triggerReply)
 	v.expectOnce("cat /tmp/f", "changed\nadded")
 	departed.expectOnce("cat /tmp/f; "+trigger, "content\n"+triggerReply)
@@ -144,4 +141,20 @@ func TestRefusedCommandDoesNotPreventAReunion(t *testing.T) {
 	writer.expectLine("echo content > /tmp/f; test -e /tmp/refused; echo $?", "1")
 	reader.expectLine("cat /tmp/f", "content")
 	reader.expectLine("pwd", directory)
+}
+
+func TestTerminalsThatHaveWrittenWithoutASlotStayOnTheirEmulators(t *testing.T) {
+	t.Parallel()
+	v := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
+	v.drainFullMachine()
+	reader := v.openMultiplexer().openChannel("")
+	reader.exchangeText("tty\r", "~# ")
+	writer := v.openMultiplexer().openChannel("")
+	writer.exchangeText("tty\r", "~# ")
+	for _, content := range []string{"first", "second"} {
+		writer.exchangeText("echo "+content+" > /tmp/f\r", "~# ")
+		reader.exchangeText("cat /tmp/f\r", content+"\r\n")
+		v.RunCLI(t, "drain", "full-1", "--undo")
+		v.waitForFreeSlot()
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/base/hrtimer"
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/cluster/config"
@@ -113,6 +114,7 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	go endpoint.ServeProbes(probeContext, s.getProbeStatus)
 	s.serve(ctx, endpoint)
 	s.moves.sessions.Wait()
+	failpoint.Reach("before-stop")
 	return group.Wait()
 }
 

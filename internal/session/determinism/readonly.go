@@ -4,8 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"mvdan.cc/sh/v3/syntax"
-
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 )
@@ -47,32 +45,5 @@ func isReadOnlyLine(line string) bool {
 		}
 		effects := inspectSyntax(completed, file)
 		return !effects.isUnknown && !effects.writesFile
-	})
-}
-
-// StoresVolatileValue reports whether input, which an emulator has answered, may
-// store a random value, a clock or a gauge. Only the shell emulator can store one
-// where another connection reads it.
-func StoresVolatileValue(protocolName string, input protocol.Message) bool {
-	if protocolName != "ssh" || !input.Has(protocol.Submit) || input.Kind == shell.KindSFTP {
-		return false
-	}
-	file := parseLine(input.Command)
-	if file == nil { // It is too long, or a part of a compound command.
-		return strings.ContainsAny(input.Command, "$`")
-	}
-	return slices.ContainsFunc(file.Stmts, func(statement *syntax.Stmt) bool {
-		effects := inspectSyntax(input.Command, statement)
-		return (effects.isWriter || effects.isUnknown) && (effects.isVolatile || strings.Contains(effects.getSource(statement, statement), "random"))
-	})
-}
-
-// PrintsOnlyStoredValues reports whether any volatile value that the shell command
-// prints is also in a file or a variable.
-func PrintsOnlyStoredValues(command string) bool {
-	file := parseLine(command)
-	return file != nil && len(file.Stmts) > 0 && !slices.ContainsFunc(file.Stmts, func(statement *syntax.Stmt) bool {
-		effects := inspectSyntax(command, statement)
-		return effects.isUnknown || effects.isVolatile && !effects.isWriter
 	})
 }

@@ -14,7 +14,7 @@ func (p *Pool) tryEvictions(ctx context.Context, request Request) (*Lease, error
 	for request.protection = link.ProtectVisits; ; request.protection-- {
 		lease, err := p.tryDecoys(ctx, request)
 		mayRetry := request.needsWholeVM() || p.needsEviction(request, err) && !p.followsDivergence(request)
-		if err == nil || ctx.Err() != nil || request.NeedsFreeSlot || request.protection == request.getLowestProtection() || !mayRetry {
+		if err == nil || ctx.Err() != nil || request.protection == request.getLowestProtection() || !mayRetry {
 			return lease, err
 		}
 	}
@@ -46,7 +46,7 @@ func (p *Pool) needsEviction(request Request, failure error) bool {
 func (p *Pool) followsDivergence(request Request) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return request.Tier == protocol.Full && !request.HasWrites && !request.Binding.IsReplacement && slices.ContainsFunc(request.Exclude, p.isWorkingMachineLocked)
+	return request.Tier == protocol.Full && !request.Binding.IsReplacement && slices.ContainsFunc(request.Exclude, p.isWorkingMachineLocked)
 }
 
 // isCompetitorLocked reports whether the session has or awaits another working machine of the requested kind.

@@ -37,7 +37,7 @@ func (p *Pool) Open(ctx context.Context, request Request) (*Lease, error) {
 	}
 	for deadline := time.Now().Add(wholeMachineTimeout); ; {
 		lease, err := p.tryEvictions(ctx, request)
-		if err == nil || ctx.Err() != nil || request.Speculative || request.NeedsFreeSlot || time.Now().After(deadline) || !p.hasOnlyWholeMachines(request) {
+		if err == nil || ctx.Err() != nil || request.Speculative || time.Now().After(deadline) || !p.hasOnlyWholeMachines(request) {
 			return lease, err
 		}
 		sleep.For(ctx, wholeMachineRetryInterval)

@@ -54,10 +54,8 @@ type Request struct {
 	GetMinGeneration func() uint64
 	// AccountQuery is as in link.OpenRequest.
 	AccountQuery *protocol.AccountQuery
-	// HasWrites ranks a speculative lease as a visit's state.
+	// HasWrites is set if Slot has a visit's writes.
 	HasWrites bool
-	// NeedsFreeSlot forbids evicting a visit that may have writes, and waiting for a whole machine.
-	NeedsFreeSlot bool
 	// PrefersWholeVM chooses a slot only if no whole machine is free. Without it, whole
 	// machines are chosen only where there is no other kind.
 	PrefersWholeVM bool

@@ -83,18 +83,3 @@ func (p *Pool) HasFreeSlot(request Request) bool {
 		return option.available && option.computeCost(now, &request, nil) < penaltyIdleEviction
 	})
 }
-
-// HasCandidates reports whether the inventory has a decoy for request, even a drained or unavailable one.
-func (p *Pool) HasCandidates(request Request) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if len(p.listCandidatesLocked(request)) > 0 {
-		return true
-	}
-	for _, target := range p.members {
-		if target.Tier == request.Tier && target.Persona == request.Binding.Persona && target.host.ServesProtocol(target.Decoy, request.Binding.Protocol) {
-			return true
-		}
-	}
-	return false
-}
