@@ -38,6 +38,8 @@ type deltaLog struct {
 	// hasForeignDeltas is set once the transcript has another connection's delta.
 	hasForeignDeltas bool
 	quota            quotaState
+	// idleOffset is the transcript offset of the last input before which a follower can be checked.
+	idleOffset int64
 }
 
 // quotaState is the last protocol.NewQuota, and the size of the deltas since.

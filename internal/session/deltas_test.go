@@ -117,6 +117,19 @@ func TestTriggerTravelsWithTheStateCheck(t *testing.T) {
 	}
 }
 
+func TestSlotThatLagsIsCheckedOnlyBeforeTheLastCommand(t *testing.T) {
+	h := newVisitHarness(t)
+	h.runWrite()
+	h.runExchange("read", "content")
+	h.sendOnChannel(0, "unknown", protocol.Submit)
+	h.printOnChannel(0, 0, "failure", protocol.End|protocol.Unsupported)
+	h.effects = nil
+	h.openLeg(1)
+	h.sendReply(1, "ok")
+	h.sendReply(1, "content")
+	h.expectEffects("send 1 write", "send 1 expected f", "send 1 read", "send 1 check", "send 1 unknown")
+}
+
 func TestReplacementMustRepeatTheDeltasAndAppendsOnlyLaterOnes(t *testing.T) {
 	for operations, expected := range map[string][]string{"f": {"commit decoy1 failover", "append 2 g"}, "other": {"close 1", "open 2 cheap"}} {
 		h := newVisitHarness(t)

@@ -195,6 +195,7 @@ func (m *Machine) dispatchInput(head *headInput) {
 		}
 		return
 	}
+	m.observeIdleInput(input)
 	x := m.joinExchange(input)
 	if x != nil && !x.hasInput {
 		x.inputOffset, x.hasInput = m.options.Transcript.Size(), true

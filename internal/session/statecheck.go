@@ -70,10 +70,19 @@ func (m *Machine) replayStateEntry(l *leg, entry transcript.Entry) bool {
 	return l.isFollower()
 }
 
-// checkIdleState precedes the replay of entry, an input.
+// observeIdleInput precedes the dispatch of input.
+func (m *Machine) observeIdleInput(input protocol.Message) {
+	if len(m.exchanges) == 0 && m.now >= m.voters.jobEndTime && !isFileAccess(input) {
+		m.log.idleOffset = m.options.Transcript.Size()
+	}
+}
+
+// checkIdleState precedes the replay of entry, an input. A check takes a slot longer than
+// most commands, so one that lags gets only the last. It restores volatile contents without one.
 func (m *Machine) checkIdleState(l *leg, entry transcript.Entry) {
 	input := entry.Message
-	if len(l.replay.channels) == 0 && entry.Time >= m.voters.jobEndTime && !isFileAccess(input) {
+	isDeferred := l.tier == protocol.Full && l.replay.offset < m.log.idleOffset && !input.IsStateMessage()
+	if !isDeferred && len(l.replay.channels) == 0 && entry.Time >= m.voters.jobEndTime && !isFileAccess(input) {
 		m.sendStateCheck(l)
 	}
 	// An interrupted command may have run further than on the primary, which no delta shows.
