@@ -96,11 +96,14 @@ func readValue(directory, name string) string {
 	return strings.TrimSpace(string(content))
 }
 
+// writeValue repeats after EINTR, which a pending signal causes in memory.limit_in_bytes.
 func writeValue(directory, name string, value any) error {
 	path := filepath.Join(directory, name)
 	descriptor, err := unix.Open(path, unix.O_WRONLY|unix.O_CLOEXEC, 0)
 	if err == nil {
-		_, err = unix.Write(descriptor, fmt.Append(nil, value))
+		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+			_, err = unix.Write(descriptor, fmt.Append(nil, value))
+		}
 		unix.Close(descriptor)
 	}
 	if err != nil {

@@ -111,8 +111,8 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 	case *control.CompleteReboot:
 		err = g.completeReboot(request.BootRecords)
 	case *control.ReadKernelState:
-		// uname is intercepted, and would return the name that the machine already has.
-		reply.PID, reply.Text = g.kernel.readLastPID(), strings.TrimSuffix(readUntrusted("/proc/sys/kernel/hostname"), "\n")
+		reply.PID = g.kernel.readLastPID()
+		reply.Text, err = g.kernel.readHostname()
 	case *control.AddProcesses:
 		err = g.addProcesses(request.Files)
 	case *control.SetHostname:

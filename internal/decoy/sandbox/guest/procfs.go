@@ -20,6 +20,7 @@ import (
 type kernelControls struct {
 	lastPID     int
 	timeOffsets int
+	hostname    int
 	// self is the guest's own directory.
 	self int
 }
@@ -29,12 +30,13 @@ func (g *guest) mountProc(boot control.Boot) error {
 	if err := (fileSystem{"proc", "proc", "proc", kernelMountFlags, ""}).mount(); err != nil {
 		return err
 	}
-	var errs [3]error
+	var errs [4]error
 	g.kernel.lastPID, errs[0] = unix.Open("proc/sys/kernel/ns_last_pid", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	g.kernel.timeOffsets, errs[1] = unix.Open("proc/self/timens_offsets", unix.O_WRONLY|unix.O_CLOEXEC, 0)
 	g.kernel.self, errs[2] = openPath("proc/self")
+	g.kernel.hostname, errs[3] = unix.Open("proc/sys/kernel/hostname", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err := errors.Join(errs[:]...); err != nil {
-		return fmt.Errorf("open ns_last_pid and timens_offsets: %w", err)
+		return fmt.Errorf("open ns_last_pid, hostname and timens_offsets: %w", err)
 	}
 	err := g.hideThreads()
 	if !boot.OwnsKernel {
@@ -134,6 +136,13 @@ func (k kernelControls) readLastPID() int {
 	size, _ := unix.Pread(k.lastPID, text[:], 0)
 	pid, _ := strconv.Atoi(string(bytes.TrimSpace(text[:max(size, 0)])))
 	return pid
+}
+
+// readHostname avoids uname, which is intercepted and returns the name that the machine has noted.
+func (k kernelControls) readHostname() (string, error) {
+	var text [len(unix.Utsname{}.Nodename)]byte
+	size, err := unix.Pread(k.hostname, text[:], 0)
+	return strings.TrimSuffix(string(text[:max(size, 0)]), "\n"), os.NewSyscallError("read the host name", err)
 }
 
 func (k kernelControls) raiseLastPID(pid int) {
