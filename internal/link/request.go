@@ -107,6 +107,8 @@ type Utilization struct {
 	CPUPercent int `json:"cpu"`
 	// HasSpareResources lets departed visits exceed the session limits of the host's decoys.
 	HasSpareResources bool `json:"spare_resources,omitempty"`
+	// IsUnderPressure asks the agent to suspend departed visits, even below those limits.
+	IsUnderPressure bool `json:"pressure,omitempty"`
 	// CanSuspend is set if the host accepts FrameSuspend.
 	CanSuspend bool `json:"suspends,omitempty"`
 	// CanShutDown is set if it also accepts FrameForceSuspend.

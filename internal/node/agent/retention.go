@@ -73,9 +73,29 @@ func (l *leaseTable) retainSlot(held *lease, isEscalated bool) {
 	if isEscalated || !target.isRetained {
 		target.hasOnlyWrites = !isEscalated
 	}
+	if !target.isRetained {
+		l.relieveHostLocked(target)
+	}
 	target.isRetained, l.fullSlots[target.name] = true, target
 	target.setStateLocked(max(target.state, slotSaving))
 	l.restoreReserveLocked(target)
+}
+
+// relieveHostLocked makes departed visits leave a host that is under pressure faster than
+// slots are retained. Session limits can permit more slots than the machine has resources for.
+func (l *leaseTable) relieveHostLocked(retained *slot) {
+	const evictionCount = 2
+	if !retained.decoy.host.isUnderPressure {
+		return
+	}
+	for range evictionCount {
+		victim := findVictimLocked(retained, []*decoyState{retained.decoy}, func(other *slot) bool {
+			return other.isIdleAndUnwritten() || other.maySuspend()
+		})
+		if victim != nil {
+			l.evictSlotLocked(victim)
+		}
+	}
 }
 
 // changeSlot applies request.SlotAction.

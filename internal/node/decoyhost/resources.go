@@ -8,12 +8,17 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// spareResourcePercent is the use of memory, process ids or descriptors from which a
-// host keeps no further departed visits beyond its session limits.
-const spareResourcePercent = 70
+// The thresholds of readResourcePercent.
+const (
+	// From pressurePercent, departed visits move to disk.
+	pressurePercent = 60
+	// From spareResourcePercent, they also count toward the session limits.
+	spareResourcePercent = 70
+)
 
-func hasSpareResources() bool {
-	return max(readMemoryPercent(), readCgroupPercent(), readTaskPercent(), readDescriptorPercent()) < spareResourcePercent
+// readResourcePercent returns the highest use among memory, process ids and descriptors.
+func readResourcePercent() int {
+	return max(readMemoryPercent(), readCgroupPercent(), readTaskPercent(), readDescriptorPercent())
 }
 
 // readMemoryPercent, like the other readers, returns 100 if the value is unknown.
@@ -29,7 +34,7 @@ func readMemoryPercent() int {
 	return 100 - int(*memory.MemAvailable*100 / *memory.MemTotal)
 }
 
-// readTaskPercent returns the share of the kernel's process ids in use. An idle sandbox has about 30.
+// readTaskPercent returns the share of the kernel's process ids in use. An idle shell slot has about 60.
 func readTaskPercent() int {
 	var load float64
 	var runningCount, taskCount, idLimit, taskLimit int

@@ -12,8 +12,10 @@ const idlePercent = 25
 func (h *Host) newUtilizationReporter(control *link.Control) func(percent int) {
 	var reported link.Utilization
 	return func(percent int) {
+		resourcePercent := readResourcePercent()
 		current := link.Utilization{
-			CPUPercent: min(max(percent, idlePercent), 100), HasSpareResources: hasSpareResources(),
+			CPUPercent:        min(max(percent, idlePercent), 100),
+			HasSpareResources: resourcePercent < spareResourcePercent, IsUnderPressure: resourcePercent >= pressurePercent,
 			CanSuspend: h.store != nil, CanShutDown: h.store != nil, AcceptsReturnTTL: true,
 		}
 		if current != reported {
