@@ -62,9 +62,9 @@ type SavableSlot interface {
 
 // SnapshotSlot is a Slot that can be copied to another machine with the same image.
 type SnapshotSlot interface {
-	// WriteSnapshot needs a slot without sessions, and leaves it working. Its programs are frozen during
-	// the call, which an error of snapshot ends. If they ran, the restored copy shows a reboot.
-	WriteSnapshot(ctx context.Context, snapshot io.Writer) error
+	// WriteSnapshot leaves the slot working. Its programs are frozen during the call, which an error of snapshot
+	// ends. If they ran, the restored copy shows a reboot. It returns ErrSlotBusy if it would end a session.
+	WriteSnapshot(ctx context.Context, hasSession bool, snapshot io.Writer) error
 }
 
 // RecoveryRecord tells the host's next process about a slot in memory.

@@ -40,6 +40,8 @@ type OpenRequest struct {
 	MinGeneration uint64 `json:"min_generation,omitempty"`
 	// Transfer asks for that slot's snapshot, or for a new slot from one.
 	Transfer Transfer `json:"transfer,omitempty"`
+	// IdleSession permits a snapshot while that leg is the slot's only session, and has no input.
+	IdleSession Ownership `json:"idle_session,omitzero"`
 	// Ticket is that of the ArchiveJob which SlotConfirmArchive completes.
 	Ticket uint64 `json:"ticket,omitempty"`
 	// AccountQuery asks that slot for one message, a JSON protocol.StoredAccount.

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -35,6 +36,30 @@ type ArchiveJob struct {
 	Key  visit.Key  `json:"key"`
 	// Ticket identifies the slot's idle period.
 	Ticket uint64 `json:"ticket"`
+	// IdleSession is as in OpenRequest. An agent cannot set it.
+	IdleSession Ownership `json:"-"`
+}
+
+// Ownership identifies a leg until another client takes it over. It is equal on all hops of a routed leg.
+type Ownership struct {
+	LegID uint64 `json:"leg"`
+	Epoch uint32 `json:"epoch"`
+}
+
+// GetOwnership returns the client's own.
+func (l *Leg) GetOwnership() Ownership {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return Ownership{LegID: l.id, Epoch: l.epoch}
+}
+
+// GetOwnership returns the current one of the leg for which Handler.Open got ctx.
+func GetOwnership(ctx context.Context) Ownership {
+	l, ok := ctx.Value(legKey{}).(*serverLeg)
+	if !ok {
+		return Ownership{}
+	}
+	return Ownership{LegID: l.id, Epoch: l.owner.Load().epoch}
 }
 
 // GenerationConn is implemented by a session that knows the RetainedSlot.Generation of its slot.

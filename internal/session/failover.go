@@ -70,11 +70,26 @@ func (m *Machine) beginFailover(err error) {
 // attacker can expect of a lost slot. Verification cannot show that: a
 // background job or a stored clock value is in no reply.
 func (m *Machine) isStateDetermined() bool {
-	if m.visit.isShared || m.pinCause != "" {
+	if !m.IsSlotPrivate() {
 		return false
 	}
-	order, hasShownTime, command := writeOrder{}, false, ""
-	isDeterministic := m.scanTranscript(0, m.options.Transcript.Size(), func(offset int64, direction protocol.Direction, message protocol.Message) bool {
+	isDeterministic, hasShownTime := m.scanDeterminism()
+	return isDeterministic && !hasShownTime
+}
+
+// IsSlotPrivate reports whether the transcript has all inputs of the session's slot. After false, no failover can follow.
+func (m *Machine) IsSlotPrivate() bool { return !m.visit.isShared && m.pinCause == "" }
+
+// IsTranscriptDeterministic reads the whole transcript. After false, no failover of a slot can follow.
+func (m *Machine) IsTranscriptDeterministic() bool {
+	isDeterministic, _ := m.scanDeterminism()
+	return isDeterministic
+}
+
+// scanDeterminism also reports whether the open transaction has shown its time.
+func (m *Machine) scanDeterminism() (isDeterministic, hasShownTime bool) {
+	order, command := writeOrder{}, ""
+	isDeterministic = m.scanTranscript(0, m.options.Transcript.Size(), func(offset int64, direction protocol.Direction, message protocol.Message) bool {
 		order.trackExchanges(direction, message)
 		if direction == protocol.Output {
 			hasShownTime = m.policy.TrackTransactionTime(hasShownTime, message)
@@ -89,7 +104,7 @@ func (m *Machine) isStateDetermined() bool {
 		isOrdered := !isAnswered && !message.Has(protocol.Continue) || m.policy.IsReadOnly(message) || order.addWrite(message.Channel, m.policy.ListPaths(message))
 		return isOrdered && (!isAnswered || m.policy.IsDeterministic(message))
 	})
-	return isDeterministic && !hasShownTime
+	return isDeterministic, hasShownTime
 }
 
 // countFailure ends a session whose input appears to crash every decoy. A leg that

@@ -217,11 +217,28 @@ func TestDepartedVisitsSurviveTheLossOfTheirFullHost(t *testing.T) {
 		expectSlotValues(t, values, round)
 	}
 
+	t.Log("a connection that is idle when its machine is lost")
+	c.waitForArchives(t, used.agent)
+	idle, savedCount := shell.openClient(), shell.sumCounters("slot_archives_total", "saved")
+	secret := idle.runLine("head -c 9 /dev/urandom | base64 | tee /tmp/secret")
+	testenv.WaitUntil(t, "the visit has been saved", func() bool { return shell.sumCounters("slot_archives_total", "saved") > savedCount })
+	used.eraseDisk()
+	idle.expectLine("echo unconfirmed > /tmp/secret; echo confirmed", "")
+	used, spare = spare, used
+	shell.expectOnce("cat /tmp/secret", secret)
+	expectSlotValues(t, values, round)
+
 	t.Log("a machine that returns with an old disk")
+	dirty := shell.withSource(2)
+	dirty.expectOnce("echo old > /tmp/f; "+trigger, triggerReply)
+	spare.restart()
+	c.waitForArchives(t, used.agent)
 	rollBack := used.copyDisk()
 	used.restart()
 	writeValues()
+	dirty.openClient().expectLine("echo new > /tmp/f; while sleep 0.1; do echo never idle; done", "never idle")
 	rollBack()
 	used.restart()
 	expectSlotValues(t, values, round)
+	dirty.expectOnce("cat /tmp/f", closedLogin)
 }

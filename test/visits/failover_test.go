@@ -14,8 +14,11 @@ import (
 )
 
 // countCommits returns the sum of commits_total with cause over both proxies.
-func (v visitor) countCommits(cause string) (sum int) {
-	pattern := regexp.MustCompile(`(?m)commits_total\{.*cause="` + cause + `".*\} (\d+)$`)
+func (v visitor) countCommits(cause string) int { return v.sumCounters("commits_total", cause) }
+
+// sumCounters returns the sum of the series with labelValue over both proxies.
+func (v visitor) sumCounters(metricName, labelValue string) (sum int) {
+	pattern := regexp.MustCompile(`(?m)` + metricName + `\{.*="` + labelValue + `".*\} (\d+)$`)
 	for _, name := range []string{"proxy-1", "proxy-2"} {
 		if match := pattern.FindSubmatch(v.RunCLI(v.t, "metrics", name)); match != nil {
 			count, _ := strconv.Atoi(string(match[1])) // The pattern has only digits.

@@ -72,13 +72,16 @@ func writeSnapshot(ctx context.Context, box *sandbox.Sandbox, server *installedD
 }
 
 // WriteSnapshot implements decoy.SnapshotSlot. A database recovers from the result as from a power loss.
-func (s *sandboxSlot) WriteSnapshot(ctx context.Context, snapshot io.Writer) (err error) {
+func (s *sandboxSlot) WriteSnapshot(ctx context.Context, hasSession bool, snapshot io.Writer) (err error) {
 	if s.daemon != nil && s.daemon.resumeScript == "" {
 		return errors.ErrUnsupported
 	}
 	mustStop, err := s.flushServer(ctx)
 	if err != nil {
 		return err
+	}
+	if mustStop && hasSession {
+		return decoy.ErrSlotBusy
 	}
 	if mustStop {
 		if err := s.daemon.stop(ctx, s.sandbox); err != nil {
@@ -110,12 +113,12 @@ func (s *sandboxSlot) flushServer(ctx context.Context) (mustStop bool, _ error) 
 }
 
 // WriteSnapshot implements decoy.SnapshotSlot.
-func (s *speculativeSlot) WriteSnapshot(ctx context.Context, snapshot io.Writer) error {
+func (s *speculativeSlot) WriteSnapshot(ctx context.Context, hasSession bool, snapshot io.Writer) error {
 	slot, err := s.ensureSlot(ctx)
 	if err != nil {
 		return err
 	}
-	return slot.WriteSnapshot(ctx, snapshot)
+	return slot.WriteSnapshot(ctx, hasSession, snapshot)
 }
 
 func (s *sandboxService) convertArchive(ctx context.Context, binding protocol.Binding, archive *bufio.Reader, snapshot io.Writer) error {
@@ -143,7 +146,7 @@ func (s *sandboxService) restoreSnapshot(ctx context.Context, binding protocol.B
 }
 
 // WriteSnapshot implements decoy.SnapshotSlot.
-func (s *builtinSlot) WriteSnapshot(ctx context.Context, snapshot io.Writer) error {
+func (s *builtinSlot) WriteSnapshot(ctx context.Context, _ bool, snapshot io.Writer) error {
 	return s.Save(ctx, func(write func(io.Writer) error) error { return write(snapshot) })
 }
 

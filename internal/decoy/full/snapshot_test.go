@@ -23,7 +23,7 @@ import (
 func takeSnapshot(t testing.TB, slot decoy.Slot) *bytes.Buffer {
 	t.Helper()
 	var snapshot bytes.Buffer
-	testenv.RequireNoError(t, slot.(decoy.SnapshotSlot).WriteSnapshot(t.Context(), &snapshot))
+	testenv.RequireNoError(t, slot.(decoy.SnapshotSlot).WriteSnapshot(t.Context(), false, &snapshot))
 	return &snapshot
 }
 
@@ -71,7 +71,7 @@ func TestSnapshotFreezesProgramsUnnoticed(t *testing.T) {
 		testenv.WaitUntil(t, name+": the job runs", func() bool { return strings.HasPrefix(client.runCommand("ls /tmp"), "a") })
 		_, closed := io.Pipe()
 		closed.Close()
-		if err := slot.(decoy.SnapshotSlot).WriteSnapshot(t.Context(), bufio.NewWriter(closed)); !errors.Is(err, io.ErrClosedPipe) {
+		if err := slot.(decoy.SnapshotSlot).WriteSnapshot(t.Context(), false, bufio.NewWriter(closed)); !errors.Is(err, io.ErrClosedPipe) {
 			t.Fatalf("%s: WriteSnapshot returned %v, expected the error of its output", name, err)
 		}
 		seenNames := map[string]bool{}
@@ -173,7 +173,7 @@ func BenchmarkSnapshot(b *testing.B) {
 			for b.Loop() {
 				compressed.Reset()
 				encoder.Reset(&compressed)
-				testenv.RequireNoError(b, errors.Join(slot.(decoy.SnapshotSlot).WriteSnapshot(b.Context(), encoder), encoder.Close()))
+				testenv.RequireNoError(b, errors.Join(slot.(decoy.SnapshotSlot).WriteSnapshot(b.Context(), false, encoder), encoder.Close()))
 			}
 			b.ReportMetric(float64(compressed.Len()), "bytes")
 			snapshot, startTime := takeSnapshot(b, slot), time.Now()

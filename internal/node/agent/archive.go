@@ -117,7 +117,7 @@ func (l *leaseTable) beginTransfer(ctx context.Context, request link.OpenRequest
 	if !isBundled {
 		return nil, 0, errors.ErrUnsupported
 	}
-	if target.state != slotIdle {
+	if target.state != slotIdle && request.IdleSession == (link.Ownership{}) {
 		return nil, 0, link.ErrSlotInUse
 	}
 	client := bundled.client.Load()

@@ -33,7 +33,7 @@ func (a *agentHandler) openSnapshot(ctx context.Context, request link.OpenReques
 	}
 	conn := new(snapshotConn)
 	file, err := store.encodeArchive(encoder, slot.getHeader(), func(snapshot io.Writer) (err error) {
-		conn.generation, err = slot.writeSnapshot(snapshot)
+		conn.generation, err = slot.writeSnapshot(request.IdleSession, snapshot)
 		return err
 	})
 	if err != nil {
@@ -46,8 +46,8 @@ func (a *agentHandler) openSnapshot(ctx context.Context, request link.OpenReques
 	return conn, nil
 }
 
-// writeSnapshot fails if the slot has a session, or as soon as one waits for it.
-func (s *suspendableSlot) writeSnapshot(output io.Writer) (generation uint64, err error) {
+// writeSnapshot fails if the slot has a session other than idleSession, or as soon as one waits for it or has an input.
+func (s *suspendableSlot) writeSnapshot(idleSession link.Ownership, output io.Writer) (generation uint64, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), archiveTimeout)
 	defer cancel()
 	s.mutex.Lock()
@@ -59,14 +59,28 @@ func (s *suspendableSlot) writeSnapshot(output io.Writer) (generation uint64, er
 		})
 	}
 	defer s.mutex.Unlock()
-	switch source, isSupported := s.resident.(decoy.SnapshotSlot); {
-	case s.useCount.Load() > 0:
-		return 0, link.ErrSlotInUse
-	case !isSupported:
+	source, isSupported := s.resident.(decoy.SnapshotSlot)
+	if !isSupported {
 		return 0, net.ErrClosed
-	default:
-		return generation, source.WriteSnapshot(ctx, yieldingWriter{output: output, slot: s})
 	}
+	writer := yieldingWriter{output: output, slot: s, inputCount: s.inputCount.Load()}
+	useCount := s.useCount.Load()
+	if useCount > 1 || useCount == 1 && !s.hasSession(idleSession) {
+		return 0, link.ErrSlotInUse
+	}
+	if err = source.WriteSnapshot(ctx, useCount > 0, writer); errors.Is(err, decoy.ErrSlotBusy) || writer.isOutdated() {
+		err = link.ErrSlotInUse
+	}
+	return generation, err
+}
+
+func (s *suspendableSlot) hasSession(expected link.Ownership) bool {
+	for session := range s.sessions.Range {
+		if expected != (link.Ownership{}) && session.(*slotSession).getOwnership() == expected {
+			return true
+		}
+	}
+	return false
 }
 
 // lockUrgently takes the mutex, and makes a snapshot that holds it fail.
@@ -77,12 +91,16 @@ func (s *suspendableSlot) lockUrgently() {
 }
 
 type yieldingWriter struct {
-	output io.Writer
-	slot   *suspendableSlot
+	output     io.Writer
+	slot       *suspendableSlot
+	inputCount uint64
 }
 
+// isOutdated reports whether a session may have changed the slot during the snapshot.
+func (w yieldingWriter) isOutdated() bool { return w.slot.inputCount.Load() != w.inputCount }
+
 func (w yieldingWriter) Write(data []byte) (int, error) {
-	if w.slot.urgentCount.Load() > 0 {
+	if w.slot.urgentCount.Load() > 0 || w.isOutdated() {
 		return 0, link.ErrSlotInUse
 	}
 	return w.output.Write(data)

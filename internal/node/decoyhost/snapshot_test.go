@@ -47,7 +47,7 @@ type endlessSlot struct {
 	started chan struct{}
 }
 
-func (s endlessSlot) WriteSnapshot(_ context.Context, snapshot io.Writer) (err error) {
+func (s endlessSlot) WriteSnapshot(_ context.Context, _ bool, snapshot io.Writer) (err error) {
 	for close(s.started); err == nil; {
 		_, err = snapshot.Write(nil)
 	}

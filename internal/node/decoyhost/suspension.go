@@ -15,6 +15,7 @@ import (
 	"decoysplice/internal/base/atomicfile"
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/full"
+	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
 )
 
@@ -42,6 +43,9 @@ type suspendableSlot struct {
 	generation atomic.Uint64
 	// useCount counts sessions and other calls. It rises only with the mutex held.
 	useCount atomic.Int32
+	// sessions has each open *slotSession as a key. inputCount counts their writes and closes.
+	sessions   sync.Map
+	inputCount atomic.Uint64
 	// useTime is the Unix time in nanoseconds at which the latest use ended.
 	useTime     atomic.Int64
 	isSuspended atomic.Bool
@@ -156,17 +160,30 @@ func (s *suspendableSlot) Open(ctx context.Context, binding protocol.Binding) (p
 		s.endUse()
 		return nil, err
 	}
-	return countedConn{conn, sync.OnceFunc(s.endUse)}, nil
+	session := &slotSession{Conn: conn, slot: s, getOwnership: func() link.Ownership { return link.GetOwnership(ctx) }}
+	s.sessions.Store(session, nil)
+	return session, nil
 }
 
-type countedConn struct {
+// slotSession is a use of its slot.
+type slotSession struct {
 	protocol.Conn
-	endUse func()
+	slot         *suspendableSlot
+	getOwnership func() link.Ownership
 }
 
-func (c countedConn) Close() error {
-	defer c.endUse()
-	return c.Conn.Close()
+func (c *slotSession) Write(inputs ...protocol.Message) error {
+	c.slot.inputCount.Add(1)
+	return c.Conn.Write(inputs...)
+}
+
+func (c *slotSession) Close() error {
+	c.slot.inputCount.Add(1)
+	err := c.Conn.Close()
+	if _, isOpen := c.slot.sessions.LoadAndDelete(c); isOpen {
+		c.slot.endUse()
+	}
+	return err
 }
 
 // ReadAccount implements decoy.AccountReader.

@@ -45,6 +45,7 @@ type visitState struct {
 	// hasLapsed is set if the session may have run a command without knowing the visit's state.
 	hasLapsed bool
 	renewer   slotRenewer
+	idle      idleSaver
 	// followedSlot is the latest slot of which the machine was told. nextLegSlot is where its next full leg opens.
 	followedSlot, nextLegSlot visit.Slot
 	// lease is that of the first leg, if the session starts in the visit's slot. It is immutable.

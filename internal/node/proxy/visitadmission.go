@@ -59,7 +59,7 @@ func (r *relay) announceWriteLocked(input protocol.Message) {
 		v.mayHaveWritten = false
 	}
 	// The proxy does not see the inputs that follow a packet splice.
-	if v.mayHaveWritten = v.mayHaveWritten || r.isDetachable() || !r.isReadOnly(input); isFull {
+	if v.mayHaveWritten = v.mayHaveWritten || r.isDetachable() || !r.isReadOnly(input); isFull && !v.idle.isLazy {
 		r.markDirtyLocked()
 	}
 }
@@ -76,8 +76,9 @@ func (r *relay) markDirtyLocked() (isNeeded bool) {
 		status = v.member.GetStatus()
 	}
 	if (status.Slot == v.slot || v.isSlotPending) && (!v.isDirty || !status.HasWriter(r.binding.SessionID) && !status.IsPending) {
-		v.isDirty = true
+		v.isDirty, v.idle.isLazy = true, false
 		v.member.MarkDirty(v.slot)
+		r.startIdleSaverLocked()
 	}
 	return true
 }

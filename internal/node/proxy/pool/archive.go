@@ -18,7 +18,7 @@ func (p *Pool) openForJob(ctx context.Context, job link.ArchiveJob, request link
 
 // OpenSnapshot streams the present state of the idle slot of job until ctx ends. It also returns the slot's generation.
 func (p *Pool) OpenSnapshot(ctx context.Context, job link.ArchiveJob, minGeneration uint64) (_ io.Reader, generation uint64, _ error) {
-	leg, err := p.openForJob(ctx, job, link.OpenRequest{Transfer: link.TransferSnapshot, Returning: true, MinGeneration: minGeneration})
+	leg, err := p.openForJob(ctx, job, link.OpenRequest{Transfer: link.TransferSnapshot, Returning: true, MinGeneration: minGeneration, IdleSession: job.IdleSession})
 	if err != nil {
 		return nil, 0, err
 	}
@@ -31,6 +31,14 @@ func (p *Pool) ConfirmArchive(ctx context.Context, job link.ArchiveJob) {
 	if leg, err := p.openForJob(ctx, job, link.OpenRequest{SlotAction: link.SlotConfirmArchive, Ticket: job.Ticket}); err == nil {
 		leg.Close()
 	}
+}
+
+// HasSnapshots is false for a whole or an external machine.
+func (p *Pool) HasSnapshots(decoyName string) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	target := p.members[decoyName]
+	return target != nil && target.host.External == nil && !target.host.IsSingleSlot()
 }
 
 // IsSilent reports whether decoyName is unreachable, or has left a probe unanswered. It starts a probe.

@@ -33,7 +33,7 @@ type visitModel struct {
 	// The world's mutex guards the rest.
 	seen          []int
 	outputCount   int
-	sessionCount  int
+	sessionCount  uint64
 	hasPartitions bool
 }
 
@@ -73,22 +73,22 @@ func (v *visitModel) joinVisit(sessionID string) *visit.Member {
 func (v *visitModel) runConnection() error {
 	ctx, cancel := context.WithTimeout(v.ctx, 20*time.Second)
 	defer cancel()
-	var sessionID string
-	v.update(func() { v.sessionCount++; sessionID = fmt.Sprint("s", v.sessionCount) })
-	member := v.joinVisit(sessionID)
+	var session link.Ownership
+	v.update(func() { v.sessionCount++; session.LegID = v.sessionCount })
+	member := v.joinVisit(fmt.Sprint("s", session.LegID))
 	defer member.Leave()
 	for {
 		state, err := member.Enter(ctx)
 		if err != nil {
 			return err
 		}
-		slot, generation, err := v.openSession(ctx, member, state.Slot)
+		slot, generation, err := v.openSession(ctx, member, state.Slot, session)
 		switch current := member.GetStatus().State; {
 		case slot != nil:
-			defer v.update(func() { slot.sessionCount-- })
+			defer v.update(func() { delete(slot.sessions, session) })
 			member.KeepVisit()
 			member.RaiseSlotGeneration(state.Slot, generation)
-			return v.runCommands(ctx, member, state.Slot, slot)
+			return v.runCommands(ctx, member, link.ArchiveJob{Slot: state.Slot, Key: visitKey, IdleSession: session}, slot)
 		case current.Slot != state.Slot:
 			err = nil
 		case errors.Is(err, visit.ErrSlotGone) && CanRestore(current):
@@ -106,7 +106,7 @@ type partitionedTargets struct{ *visitModel }
 func (partitionedTargets) IsSilent(string) bool { return true }
 
 // openSession returns neither a slot nor an error if the slot has been replaced.
-func (v *visitModel) openSession(ctx context.Context, member *visit.Member, name visit.Slot) (opened *modelSlot, generation uint64, err error) {
+func (v *visitModel) openSession(ctx context.Context, member *visit.Member, name visit.Slot, session link.Ownership) (opened *modelSlot, generation uint64, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var targets Targets = v
 	var partitionDuration time.Duration
@@ -124,7 +124,10 @@ func (v *visitModel) openSession(ctx context.Context, member *visit.Member, name
 	})
 	sleep.For(ctx, partitionDuration)
 	err = v.callSlot(ctx, name, func() uint64 { return member.GetStatus().GetSlotGeneration(name) }, func(slot *modelSlot) error {
-		slot.sessionCount++
+		if slot.sessions == nil {
+			slot.sessions = map[link.Ownership]bool{}
+		}
+		slot.sessions[session] = true
 		slot.generation++
 		opened, generation = slot, slot.generation
 		return nil
@@ -134,38 +137,80 @@ func (v *visitModel) openSession(ctx context.Context, member *visit.Member, name
 		return opened, generation, err
 	}
 	if opened != nil {
-		v.update(func() { opened.sessionCount-- })
+		v.update(func() { delete(opened.sessions, session) })
 	}
 	return nil, 0, nil
 }
 
-func (v *visitModel) runCommands(ctx context.Context, member *visit.Member, name visit.Slot, slot *modelSlot) error {
-	member.MarkDirty(name)
-	state, err := member.WaitForChanges(ctx)
-	if err != nil || state.Slot != name {
-		return errors.Join(err, visit.ErrConflict)
-	}
-	for range 1 + v.drawInt(2) {
-		err := v.callHost(ctx, name.Decoy, func(host *modelHost) error {
-			if host.slots[name] != slot {
-				return visit.ErrSlotGone
-			}
-			if v.random.IntN(2) == 0 || len(slot.writes) == 0 {
-				v.writeLocked(slot)
-				slot.hasJob = true
-			}
-			if len(slot.writes) < len(v.seen) || !slices.Equal(slot.writes[:len(v.seen)], v.seen) {
-				v.t.Errorf("%v shows %v, expected it to start with %v", name, slot.writes, v.seen)
-			}
-			v.seen = slot.writes
-			v.outputCount++
-			return nil
-		})
+// runCommands sometimes saves the slot under its session, at any time.
+func (v *visitModel) runCommands(ctx context.Context, member *visit.Member, job link.ArchiveJob, slot *modelSlot) error {
+	outputMutex := make(chan struct{}, 1) // A sync.Mutex would stop the clock.
+	isMarked := false
+	for range 1 + v.drawInt(3) {
+		output, err := v.runCommand(ctx, job.Slot, slot)
 		if err != nil {
 			return err
 		}
+		outputMutex <- struct{}{}
+		if !isMarked {
+			member.MarkDirty(job.Slot)
+			isMarked = true
+		}
+		state, err := member.WaitForChanges(ctx)
+		if err == nil && state.Slot == job.Slot {
+			v.observeOutput(output)
+		}
+		if <-outputMutex; err != nil || state.Slot != job.Slot {
+			return errors.Join(err, visit.ErrConflict)
+		}
+		if v.hasFaults() && v.drawInt(3) == 0 {
+			go NewArchiver(v.ctx, v.proxy, v, func(string) {}).SaveConnectedSlot(v.ctx, job, func() {
+				outputMutex <- struct{}{}
+				isMarked = false
+				<-outputMutex
+			})
+			v.sleepUpTo(time.Second)
+		}
 	}
 	return nil
+}
+
+func (v *visitModel) hasFaults() (hasFaults bool) {
+	v.update(func() { hasFaults = v.hasPartitions })
+	return hasFaults
+}
+
+// runCommand returns what the slot shows. Each command must see all that was shown before it began.
+func (v *visitModel) runCommand(ctx context.Context, name visit.Slot, slot *modelSlot) (output modelOutput, err error) {
+	v.update(func() { output.minimumCount = len(v.seen) })
+	err = v.callHost(ctx, name.Decoy, func(host *modelHost) error {
+		if host.slots[name] != slot {
+			return visit.ErrSlotGone
+		}
+		if v.random.IntN(2) == 0 || len(slot.writes) == 0 {
+			v.writeLocked(slot)
+			slot.hasJob = true
+		}
+		output.writes = slot.writes
+		return nil
+	})
+	return output, err
+}
+
+type modelOutput struct {
+	writes       []int
+	minimumCount int
+}
+
+func (v *visitModel) observeOutput(output modelOutput) {
+	v.update(func() {
+		commonCount := min(len(output.writes), len(v.seen))
+		if commonCount < output.minimumCount || !slices.Equal(output.writes[:commonCount], v.seen[:commonCount]) {
+			v.t.Errorf("an output shows %v, expected at least %d of %v", output.writes, output.minimumCount, v.seen)
+		}
+		v.seen = append(v.seen, output.writes[commonCount:]...)
+		v.outputCount++
+	})
 }
 
 // startJobs has a new proxy archive each unconfirmed slot, idle or not. That proxy crashes after lifetime.

@@ -4,6 +4,7 @@
 // A visit is dirty or clean. Each connection makes it dirty after its session has opened in the slot,
 // and before its first output. Only an Archiver makes it clean: it reads the visit's state, takes a snapshot
 // while the slot has no session, and commits that if no connection has made the visit dirty since the read.
+// A sole, idle session may remain if it makes the visit dirty again before its next output.
 // A clean visit has therefore seen nothing that its archive lacks. Only a clean visit gets another slot,
 // after which no connection can make it dirty in the old one, and so none is answered there.
 package slotarchive
@@ -75,26 +76,41 @@ func (a *Archiver) StartJob(job link.ArchiveJob) {
 func (a *Archiver) runJob(job link.ArchiveJob) {
 	ctx, cancel := context.WithTimeout(a.ctx, jobTimeout)
 	defer cancel()
-	switch err := a.saveSlot(ctx, job); {
-	case err == nil, errors.Is(err, visit.ErrSlotGone):
+	if a.checkResult(job, a.saveSlot(ctx, job, func() {})) {
 		a.sources.ConfirmArchive(ctx, job)
-	case errors.Is(err, visit.ErrConflict), link.IsRefusal(err, link.ErrSlotInUse): // The visit has returned.
-	default:
-		a.countResult("failed")
-		a.warnings.Do(func() {
-			slog.Warn("a departed visit's slot has no archive yet", "decoy", job.Slot.Decoy, "session", job.Slot.SessionID, "error", err)
-		})
 	}
 }
 
+// SaveConnectedSlot runs a job with an IdleSession, whose next output after the call of expectNextMark
+// must make the visit dirty again. It reports whether the slot needs no further attempt.
+func (a *Archiver) SaveConnectedSlot(ctx context.Context, job link.ArchiveJob, expectNextMark func()) (isDone bool) {
+	jobContext, cancel := context.WithTimeout(ctx, jobTimeout)
+	defer cancel()
+	err := a.saveSlot(jobContext, job, expectNextMark)
+	return ctx.Err() != nil || a.checkResult(job, err)
+}
+
+// checkResult logs a failure, unless the visit has merely used its slot.
+func (a *Archiver) checkResult(job link.ArchiveJob, err error) (isDone bool) {
+	isDone = err == nil || errors.Is(err, visit.ErrSlotGone)
+	if !isDone && !errors.Is(err, visit.ErrConflict) && !link.IsRefusal(err, link.ErrSlotInUse) {
+		a.countResult("failed")
+		a.warnings.Do(func() {
+			slog.Warn("a visit's slot has no archive yet", "decoy", job.Slot.Decoy, "session", job.Slot.SessionID, "error", err)
+		})
+	}
+	return isDone
+}
+
 // saveSlot also succeeds if the visit needs no archive of the slot.
-func (a *Archiver) saveSlot(ctx context.Context, job link.ArchiveJob) error {
+func (a *Archiver) saveSlot(ctx context.Context, job link.ArchiveJob, expectNextMark func()) error {
 	member := a.visits.Observe(job.Key)
 	defer member.Leave()
 	basis, err := member.ReadCommittedState(ctx)
 	if err != nil || basis.Slot != job.Slot || !basis.IsDirty() {
 		return err
 	}
+	expectNextMark()
 	for attemptCount := 1; ; attemptCount++ { // The member avoids an owner that has failed it.
 		isRepeatable, err := a.uploadSnapshot(ctx, member, job, basis)
 		if !isRepeatable || attemptCount == uploadAttemptLimit {

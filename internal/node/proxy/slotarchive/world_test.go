@@ -29,9 +29,9 @@ var (
 
 // modelSlot holds a sequence of unique writes.
 type modelSlot struct {
-	writes       []int
-	generation   uint64
-	sessionCount int
+	writes     []int
+	generation uint64
+	sessions   map[link.Ownership]bool
 	// confirmedGeneration stands for the ticket of an agent.
 	confirmedGeneration uint64
 	// hasJob is set while a background job can write. A restore ends it.
@@ -146,7 +146,7 @@ func (w *world) callSlot(ctx context.Context, name visit.Slot, minGeneration fun
 
 func (w *world) OpenSnapshot(ctx context.Context, job link.ArchiveJob, minGeneration uint64) (snapshot io.Reader, generation uint64, err error) {
 	err = w.callSlot(ctx, job.Slot, func() uint64 { return minGeneration }, func(slot *modelSlot) error {
-		if slot.sessionCount > 0 {
+		if len(slot.sessions) > 1 || len(slot.sessions) == 1 && !slot.sessions[job.IdleSession] {
 			return fmt.Errorf("%w: %w", link.ErrRefused, link.ErrSlotInUse)
 		}
 		content, err := json.Marshal(slot.writes)
@@ -158,7 +158,7 @@ func (w *world) OpenSnapshot(ctx context.Context, job link.ArchiveJob, minGenera
 
 func (w *world) ConfirmArchive(_ context.Context, job link.ArchiveJob) {
 	w.update(func() {
-		if slot := w.hosts[job.Slot.Decoy].slots[job.Slot]; slot != nil && slot.sessionCount == 0 {
+		if slot := w.hosts[job.Slot.Decoy].slots[job.Slot]; slot != nil && len(slot.sessions) == 0 {
 			slot.confirmedGeneration = job.Ticket
 		}
 	})
@@ -229,7 +229,7 @@ func (w *world) injectFault() {
 	case kind < 12:
 		host.oldDisk = map[visit.Slot]modelSlot{}
 		for name, slot := range host.slots {
-			if slot.sessionCount == 0 {
+			if len(slot.sessions) == 0 {
 				host.oldDisk[name] = modelSlot{writes: slot.writes, generation: slot.generation}
 			}
 		}
