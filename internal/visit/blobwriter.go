@@ -162,15 +162,18 @@ func (m *Member) createBlob(ctx context.Context, firstFrame uint64, timeout time
 
 // recordHolderFailure lowers the rank of the owner that err names, if any.
 func (m *Member) recordHolderFailure(err error) {
-	failure, found := errors.AsType[*holderError](err)
-	if !found {
-		return
+	if failure, found := errors.AsType[*holderError](err); found {
+		m.AvoidHolder(failure.ownerName)
 	}
+}
+
+// AvoidHolder makes the member prefer other owners for blobs.
+func (m *Member) AvoidHolder(ownerName string) {
 	m.update(func() {
 		if m.holderFailures == nil {
 			m.holderFailures = map[string]int{}
 		}
-		m.holderFailures[failure.ownerName]++
+		m.holderFailures[ownerName]++
 	})
 }
 

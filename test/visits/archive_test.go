@@ -223,12 +223,14 @@ func TestDepartedVisitsSurviveTheLossOfTheirFullHost(t *testing.T) {
 	secret := idle.runLine("head -c 9 /dev/urandom | base64 | tee /tmp/secret")
 	testenv.WaitUntil(t, "the visit has been saved", func() bool { return shell.sumCounters("slot_archives_total", "saved") > savedCount })
 	used.eraseDisk()
-	idle.expectLine("echo unconfirmed > /tmp/secret; echo confirmed", "")
+	expectContains(t, idle.runLine("echo unconfirmed > /tmp/secret; echo confirmed"), "closed by remote host")
 	used, spare = spare, used
 	shell.expectOnce("cat /tmp/secret", secret)
 	expectSlotValues(t, values, round)
 
 	t.Log("a machine that returns with an old disk")
+	spare.restart()
+	testenv.RequireNoError(t, c.Kill(spare.host))
 	dirty := shell.withSource(2)
 	dirty.expectOnce("echo old > /tmp/f; "+trigger, triggerReply)
 	spare.restart()

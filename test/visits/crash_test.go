@@ -77,8 +77,11 @@ func TestOldCopyOfAHostsDirectoryRollsNoVisitBack(t *testing.T) {
 	testenv.RequireNoError(t, os.Rename(backup, directory))
 	startHost()
 	unchanged.expectOnce("cat /tmp/f", "first")
-	v.expectOnce("cat /tmp/f", closedLogin)
-	if reply := modbus.runMbpoll(); strings.Contains(reply, "[1]: ") {
-		t.Errorf("the output is %q, expected no register", reply)
+	// Either visit is refused unless its archive was complete before the host stopped.
+	if reply := v.runOnce("cat /tmp/f"); reply != closedLogin && reply != "first\nsecond" {
+		t.Errorf("the output is %q, expected a refusal or both lines", reply)
+	}
+	if _, register, isServed := strings.Cut(modbus.runMbpoll(), "[1]: \t"); isServed && register != "8" {
+		t.Errorf("the register is %q, expected a refusal or 8", register)
 	}
 }

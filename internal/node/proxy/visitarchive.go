@@ -127,6 +127,8 @@ func (c *connection) restoreArchive(state visit.State) error {
 func (w loginWait) IsSilent(decoyName string) bool { return w.server.decoys.IsSilent(decoyName) }
 
 func (w loginWait) RestoreSlot(ctx context.Context, openSnapshot func() io.ReadCloser) (slotarchive.Candidate, error) {
+	// The agent of a silent host has often failed with it, and may hold a copy of the archive.
+	w.visit.member.AvoidHolder(w.server.decoys.GetAgentName(w.visit.member.GetStatus().Slot.Decoy))
 	w.visit.queryCount++
 	binding := w.binding
 	binding.Leg = -w.visit.queryCount

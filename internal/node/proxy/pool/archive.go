@@ -33,6 +33,14 @@ func (p *Pool) ConfirmArchive(ctx context.Context, job link.ArchiveJob) {
 	}
 }
 
+// GetAgentName returns an empty string for an unknown decoy.
+func (p *Pool) GetAgentName(decoyName string) string {
+	if agent := p.findAgent(decoyName); agent != nil {
+		return agent.node.Name
+	}
+	return ""
+}
+
 // HasSnapshots is false for a whole or an external machine.
 func (p *Pool) HasSnapshots(decoyName string) bool {
 	p.mutex.Lock()

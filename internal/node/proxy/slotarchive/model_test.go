@@ -65,7 +65,8 @@ func runModel(t *testing.T, seed uint64, run func(*visitModel)) {
 
 func (v *visitModel) joinVisit(sessionID string) *visit.Member {
 	return v.proxy.Join(protocol.Binding{
-		SessionID: sessionID, Protocol: visitKey.Protocol, Source: netip.AddrPortFrom(visitKey.Source, 1), Target: netip.AddrPortFrom(visitKey.Target, 22),
+		SessionID: sessionID, Protocol: visitKey.Protocol, StartTime: time.Now(),
+		Source: netip.AddrPortFrom(visitKey.Source, 1), Target: netip.AddrPortFrom(visitKey.Target, 22),
 	}, func(*visit.Member) {})
 }
 

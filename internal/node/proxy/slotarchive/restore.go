@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// A login whose slot is silent begins a restore after restoreDelay, and switches to it after
-	// switchDelay. A host that answers before then keeps the visit, with its running programs.
-	restoreDelay, switchDelay = 200 * time.Millisecond, time.Second
+	// A login whose slot is silent begins a restore after restoreDelay, and switches to it switchDelay after
+	// it has connected, or after minSwitchDelay. A host that answers before then keeps the visit, with its running programs.
+	restoreDelay, minSwitchDelay, switchDelay = 100 * time.Millisecond, 600 * time.Millisecond, time.Second
 	// silencePollInterval spaces the checks of a host and of the visit's state.
 	silencePollInterval = 50 * time.Millisecond
 	// attemptLimit is the number of failed restores at which a login gives the archive up.
@@ -53,7 +53,7 @@ func Restore(ctx context.Context, member *visit.Member, targets Targets, basis v
 // ReplaceSilentSlot runs beside a login's open in awaited, until ctx ends. If it reports true,
 // the login must give that open up, and read the visit's state again.
 func ReplaceSilentSlot(ctx context.Context, member *visit.Member, targets Targets, awaited visit.Slot) (isReplaced bool, _ error) {
-	switchTime := time.Now().Add(switchDelay)
+	switchTime := time.Now().Add(max(minSwitchDelay, switchDelay-time.Since(member.GetBinding().StartTime)))
 	var candidate Candidate
 	var basis visit.State
 	for delay := restoreDelay; sleep.For(ctx, delay); delay = silencePollInterval {
