@@ -27,6 +27,7 @@ reports every input that the bundled emulator has not answered, since no earlier
 A process that calls `setsid` and is younger than the latest input belongs to that input. Processes from before the recording get no label, because a server's children
 would otherwise all belong to its start. Whether a program is dropped as a replay's depends only on the latest input, so a wrong label can never lose a report.
 The first version asked for a writer's ancestors when its close arrived, by which time they had often exited; the cause is now kept from its `execve`.
+Under load, a script's next line also arrived before a job had replaced its standard input, so a process that later reads `/dev/null` returns to its first label.
 
 Egress has the slot's latest command, not its process: a blocked packet's socket is gone before it could be looked up, and an external host shows only packets. Its leg is exact.
 

@@ -129,6 +129,25 @@ func TestReportsNameTheInputThatStartedTheirAncestor(t *testing.T) {
 	})
 }
 
+func TestFilesAreRecordedOnlyOnceTheyAreComplete(t *testing.T) {
+	slot, binding, origins := startRecordedSlot(t)
+	client := openShell(t, slot, binding)
+	// The sleep exceeds a tick of the file clock.
+	client.submitCommand(0, "sleep 0.02; mkfifo /tmp/end; exec 3> /tmp/open; echo part >&3; cat /tmp/end > /dev/null 2>&1 &")
+	for _, path := range []string{"/tmp/first", "/tmp/second"} { // The first scan ends between their reports.
+		client.submitCommand(0, "echo > "+path)
+		testenv.WaitUntil(t, path+" is reported", func() bool {
+			_, isReported := origins.Load(path)
+			return isReported
+		})
+	}
+	expectOrigins(t, origins, map[string]event.Origin{"/tmp/open": {}})
+	slot.Close()
+	if origin, _ := origins.Load("/tmp/open"); origin == (event.Origin{}) {
+		t.Error("/tmp/open has no report after the end of the slot")
+	}
+}
+
 func TestJobOfAShellKeepsItsLineAndAReplayedLoginHasNoPrograms(t *testing.T) {
 	for name, setup := range map[string]shell.Setup{"script": {}, "terminal": {Terminal: &shell.Terminal{Term: "xterm"}}} {
 		t.Run(name, func(t *testing.T) {

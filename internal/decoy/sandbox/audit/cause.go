@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"sync"
 
 	"decoysplice/internal/protocol"
@@ -28,6 +29,8 @@ type CauseTracker struct {
 	// labels holds a cause by process id. It is nil for a process that is older than the
 	// recording, such as a server, whose children belong to the latest input.
 	labels map[int]*cause
+	// firstLabels holds the first label of each process that has moved to a later line of its channel.
+	firstLabels map[int]*cause
 }
 
 // SetSession attributes what follows to the login of binding.
@@ -54,18 +57,20 @@ func (t *CauseTracker) beginCause(next *cause, isData bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.processes != nil {
-		labels := make(map[int]*cause, len(t.labels))
+		labels, firstLabels := make(map[int]*cause, len(t.labels)), map[int]*cause{}
 		for _, pid := range t.processes.listProcesses() {
 			label, isKnown := t.labels[pid]
 			if !isKnown {
 				label = t.findCauseLocked(pid)
 			}
 			if isData && label != nil && label.isOnChannelOf(next) && t.processes.readsChannel(pid) {
-				label = next
+				label, firstLabels[pid] = next, cmp.Or(t.firstLabels[pid], label)
+			} else if first := t.firstLabels[pid]; first != nil {
+				firstLabels[pid] = first
 			}
 			labels[pid] = label
 		}
-		t.labels = labels
+		t.labels, t.firstLabels = labels, firstLabels
 	}
 	t.latest = next
 }
@@ -96,6 +101,10 @@ func (t *CauseTracker) findCauseLocked(pid int) *cause {
 	const maxDepth = 256
 	for range maxDepth {
 		if label, isKnown := t.labels[pid]; isKnown {
+			// A script's job looks like a reader from its fork until it has replaced its standard input.
+			if first := t.firstLabels[pid]; first != nil && t.processes.hasNullInput(pid) {
+				return first
+			}
 			if label != nil {
 				return label
 			}

@@ -196,12 +196,16 @@ func (r *Recorder) scanDirectory(root *os.Root, directoryName, prefix string, is
 			r.scanDirectory(root, name, prefix, isFinal)
 		case entry.Type().IsRegular() && !ignoredPath.MatchString(path.Join(prefix, name)):
 			file, err := root.OpenFile(name, os.O_RDONLY|unix.O_NONBLOCK|unix.O_NOATIME|unix.O_NOCTTY, 0)
-			if err == nil && r.isNewChange(convertTime(getStatus(file).Ctime)) {
+			if err == nil && r.isNewChange(convertTime(getStatus(file).Ctime)) && !r.isWatchedWrite(getStatus(file)) {
 				r.recordFile(writtenFile{File: file, origin: origin}, path.Join(prefix, name), isFinal)
 			}
 			file.Close()
 		}
 	}
+}
+
+func (r *Recorder) isWatchedWrite(status *unix.Statx_t) bool {
+	return !r.watchTime.IsZero() && convertTime(status.Mtime).After(r.watchTime)
 }
 
 func (r *Recorder) recordFile(file writtenFile, path string, isFinal bool) {

@@ -69,3 +69,7 @@ func (p *processTree) readsChannel(pid int) bool {
 		return p.ReadLink(fmt.Sprint(pid, "/fd/0")) == p.ReadLink(fmt.Sprint(status.session, "/fd/0"))
 	}
 }
+
+func (p *processTree) hasNullInput(pid int) bool {
+	return p.ReadLink(fmt.Sprint(pid, "/fd/0")) == "/dev/null"
+}

@@ -97,6 +97,9 @@ type Recorder struct {
 	// The worker owns these fields.
 	history   map[string]pathHistory
 	fileCount int
+	// watchTime follows the start of the watch, and is zero after the first scan. That scan
+	// leaves a later write to its close, since the file may be incomplete.
+	watchTime time.Time
 
 	mutex          sync.Mutex
 	recentCalls    map[int]systemCall     // by thread id
@@ -121,7 +124,7 @@ func Start(options Options) (*Recorder, error) {
 	defer root.Close()
 	r := &Recorder{
 		options: options, watcher: shared, startTime: GetFileClock(), mounts: map[string]*os.File{}, openUpperLayer: sync.OnceValues(options.OpenUpperLayer),
-		programLimiter: rate.NewLimiter(programRate, programBurst), wakeups: make(chan struct{}, 1), needsScan: true,
+		programLimiter: rate.NewLimiter(programRate, programBurst), wakeups: make(chan struct{}, 1),
 		history: map[string]pathHistory{}, recentCalls: map[int]systemCall{}, recentPrograms: map[int]startedProgram{}, written: map[fileID]writtenFile{},
 	}
 	options.Causes.startLabeling(newProcessTree(options.ProcDirectory, options.PID))
@@ -132,6 +135,7 @@ func Start(options Options) (*Recorder, error) {
 			return nil, fmt.Errorf("watch the mount %q: %w", name, err)
 		}
 	}
+	r.watchTime = GetFileClock()
 	return r, nil
 }
 
@@ -251,8 +255,12 @@ func (r *Recorder) reportFiles(isFinal bool) {
 		file.Close()
 	}
 	if needsScan {
+		r.watchTime = time.Time{}
+	}
+	if needsScan || !r.watchTime.IsZero() {
 		r.scanMounts(isFinal)
 	}
+	r.watchTime = time.Time{}
 	r.reportLoss()
 }
 
