@@ -10,4 +10,4 @@ Translation replaces only whole values. The tester's case is fixed with [journal
 shows it. So is a SQL connection's id on an operator's server, which the greeting has shown. No translation can cover a hash or a substring.
 Refusing the command, or every later handoff, would fail sessions that work today.
 
-**Test.** `test/knownissues/journal/32_substring_shows_untranslated_name.py` is expected to fail.
+**Test.** `TestKnownIssueOfASubstringThatShowsTheNameOfAnExternalMachine` is expected to fail.

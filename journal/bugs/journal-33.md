@@ -13,6 +13,6 @@ and a replay restores those of the attacker's files. `chattr +A +d` together is 
 
 **Open.** A listing changes a directory's access time only in the slot's writable layer, and the persona does not record the layers.
 New files would inherit the flag from a directory. The access times of an operator's machine are not learned.
-`test/knownissues/journal/33_handoff_changes_access_time.py` is expected to fail.
+`TestKnownIssueOfADirectorysAccessTimeThatChangesAtTheHandoff` is expected to fail.
 
 Gauges, `wtmp begins` and unordered lines are typed fields, which P42 allows to differ.

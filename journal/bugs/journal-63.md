@@ -6,4 +6,4 @@ State: open
 - **How it showed:** with the full host paused for 5 s, both were 5 s late. A slot that is restored from disk (journal-1) likewise has new ones, and new inode numbers.
 - **Cause:** Linux takes both times from the real-time clock. No system call sets them, and a time namespace does not shift that clock.
 - **Why it stays:** the only other way is to answer every `stat`, `fstat` and `statx` of a slot from outside, from a table by inode. That costs two context switches for each file of an `ls -l`, which a client can time. Answering only `statx` would make `stat` contradict `find` and `perl`.
-- **Test:** `test/knownissues/journal/63_stat_shows_replay_time.py` is expected to fail.
+- **Test:** `TestKnownIssueOfAFileThatIsBornAtItsReplay` is expected to fail.

@@ -6,4 +6,4 @@ State: open
 - **How it showed:** the change and birth times of `/etc/passwd` are the start of the slot, which writes the files that depend on the address.
 - **Cause:** Linux takes both times from the real-time clock. No system call sets them, and a time namespace does not shift that clock.
 - **Why it stays:** the only other way is to answer every `stat`, `fstat` and `statx` of a slot from outside, from a table by inode. That costs two context switches for each file of an `ls -l`, which a client can time. Answering only `statx` would make `stat` contradict `find` and `perl`.
-- **Test:** `test/knownissues/journal/71_system_file_is_born_at_login.py` is expected to fail.
+- **Test:** `TestKnownIssueOfASystemFileThatIsBornWithItsSlot` is expected to fail.

@@ -1,0 +1,102 @@
+package e2e
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pkg/sftp"
+	"golang.org/x/crypto/ssh"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/lab"
+)
+
+// maxTimeOffset allows for the rounding of two times to seconds.
+const maxTimeOffset = 2
+
+// startWithoutFollowers returns a lab whose sessions replay only when they escalate.
+func startWithoutFollowers(t *testing.T) *cluster {
+	return startCluster(t, lab.Options{
+		CheapCounts: map[string]int{"ssh": 1}, Sessions: config.Sessions{FollowerDebt: time.Hour},
+		Rules: []byte("{version: 1, escalate_unsupported: true, hold_timeout_ms: 60000, escalate: {ssh: [factor]}}"),
+	})
+}
+
+// expectLaterChangeAndBirth requires that the change or birth time of path is well after its modification time.
+func expectLaterChangeAndBirth(t *testing.T, run runCommand, path string) {
+	t.Helper()
+	var modificationTime, changeTime, birthTime int64
+	_, err := fmt.Sscan(run("stat -c '%Y %Z %W' "+path), &modificationTime, &changeTime, &birthTime)
+	testenv.RequireNoError(t, err)
+	if max(changeTime, birthTime)-modificationTime <= maxTimeOffset {
+		t.Errorf("the change and birth times of %s now match its modification time; delete the known issue", path)
+	}
+}
+
+func TestKnownIssueOfAFileThatIsBornAtItsReplay(t *testing.T) {
+	t.Parallel()
+	run := startWithoutFollowers(t).takeTarget(t, "ssh").openExecSession()
+	run("echo contents > /tmp/file")
+	time.Sleep((maxTimeOffset + 2) * time.Second) // This is the file's age at the replay.
+	expectEqual(t, run("factor 91"), "91: 7 13")
+	expectLaterChangeAndBirth(t, run, "/tmp/file")
+}
+
+func TestKnownIssueOfASystemFileThatIsBornWithItsSlot(t *testing.T) {
+	t.Parallel()
+	run := startWithoutFollowers(t).takeTarget(t, "ssh").openExecSession()
+	expectEqual(t, run("factor 91"), "91: 7 13")
+	expectLaterChangeAndBirth(t, run, "/etc/passwd")
+}
+
+func TestKnownIssueOfADirectorysAccessTimeThatChangesAtTheHandoff(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	g := startWithoutFollowers(t).takeTarget(t, "ssh")
+	socket, err := g.Dial(netip.AddrPortFrom(g.Address, g.Port))
+	testenv.RequireNoError(t, err)
+	defer socket.Close()
+	conn, channels, requests, err := ssh.NewClientConn(socket, g.Address.String(),
+		&ssh.ClientConfig{User: g.User, Auth: []ssh.AuthMethod{ssh.Password(g.Password)}, HostKeyCallback: ssh.InsecureIgnoreHostKey()})
+	testenv.RequireNoError(t, err)
+	client := ssh.NewClient(conn, channels, requests)
+	files, err := sftp.NewClient(client)
+	testenv.RequireNoError(t, err)
+	readAccessTime := func() uint32 {
+		info, err := files.Stat("/opt")
+		testenv.RequireNoError(t, err)
+		return info.Sys().(*sftp.FileStat).Atime
+	}
+	listing, err := client.NewSession()
+	testenv.RequireNoError(t, err)
+	testenv.RequireNoError(t, listing.Run("ls /opt"))
+
+	firstTime := readAccessTime()
+	g.RunCLI(t, "sessions", "escalate", g.expectSession("cheap", "none").ID)
+	g.expectSession("full", "committed")
+	if readAccessTime() == firstTime {
+		t.Error("the access time of /opt now survives the handoff; delete the known issue")
+	}
+}
+
+// With escalate_unsupported off, the emulator answers mktemp as it does while no machine is free.
+func TestKnownIssueOfASubstringThatShowsTheNameOfAnExternalMachine(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	testenv.RequireProgram(t, "/usr/sbin/sshd")
+	run := startCluster(t, lab.Options{
+		CheapCounts: map[string]int{"ssh": 1}, Attachment: loadAttachment(t, "full-ssh.yaml"),
+		Rules: []byte("{version: 1, escalate_unsupported: false, hold_timeout_ms: 60000, escalate: {ssh: [factor]}}"),
+	}).takeTarget(t, "ssh").openExecSession()
+	path := run("mktemp")
+	expectEqual(t, run("factor 91"), "91: 7 13")
+	value, suffix, _ := strings.Cut(run("name="+path+"; echo $name ${name: -6}"), " ")
+	expectEqual(t, value, path)
+	if strings.HasSuffix(path, suffix) {
+		t.Errorf("the substring %q is now part of %s; delete the known issue", suffix, path)
+	}
+}
