@@ -51,6 +51,7 @@ Exactly then the admitted test is idle, so a waiter borrows its cores (`borrowId
 | 12 tests of `capture/integration` with the race detector | 32 at once, and the page faults above | The threshold, and the Makefile's `-parallel` |
 | `TestObjectsThatALifecycleRuleDeletedDuringDowntimeHaveExpired` | It looked flaky, but failed 60 of 60 runs: its bucket answered 404 for listed objects, which had just become an outage | It deletes the objects, and fails 30 of 30 runs without the code that it tests |
 | `TestRootlessMachinePassesTheSameTests` | It repeated two new tests that need root | Its list of exclusions |
+| `TestEventsSurviveTheCrashOfAnAgentThatCannotLog` | A race in the product: a slot's first scan reported a file that was still open | Fixed in the product |
 
 ## Changed tests
 
@@ -62,4 +63,5 @@ Exactly then the admitted test is idle, so a waiter borrows its cores (`borrowId
 | `TestInterruptedMigrationLeavesOneOwner` | The same faults for the first 256 epochs. It also requires that the last fault is reached |
 | Other patches in `test/faults`, and the checker's defects | The same values and code, behind failpoints |
 | The scripts of journal-7, journal-9 and journal-18 | `test/faults/knownissues_test.go`, with one attempt instead of three. journal-9 uses SMTP instead of SSH. Both stalls also require the reply after the pause, and without its pause the test of journal-18 fails |
+| The scripts of journal-32, 33, 63, 71 and reunion-1 | `test/e2e/knownissues_test.go`. journal-63 disables followers instead of pausing the host. reunion-1 kills the host instead of draining it, and fails with `id` in place of `tty` |
 | `TIMING_TESTS` in the Makefile | Unchanged, but they run last |

@@ -16,4 +16,4 @@ a new slot's first terminal is `/dev/pts/0`. The prototype was dropped.
 **Left to try.** The binding gives both tiers the session's first terminal number, and the slot skips the lower ones. That would not cover `who`, `w` or `ps`,
 whose replies on an emulator lack the other connection.
 
-`test/knownissues/reunion/01_terminal_name_prevents_reunion.py` is expected to fail.
+`TestKnownIssueOfATerminalNameThatKeepsAConnectionFromItsSlot` is expected to fail.
