@@ -37,7 +37,23 @@ A threshold on change times would have needed no baseline, but the binding and t
 The check waits for the programs with the existing barrier. It is a wrapper around the session, so one implementation serves the guest's shell and sshd.
 A shell's directory is matched against those of all session leaders, since only sshd knows which process belongs to a channel.
 
-MEASUREMENTS
+## Cost
+
+`BenchmarkStateCheck` and `BenchmarkApplyDeltas`, on a 32-core AMD EPYC VM that other tests shared (load average 39 to 90). Each range covers the means of
+six or seven runs of five. No idle machine was measured.
+
+| Work | Time |
+|---|---|
+| A check without writes | 1.2 to 2.9 ms |
+| A check after 2,000 commands that each create a file | 6.1 to 9.7 ms |
+| A check after a 50 MB upload | 5.1 to 10.7 ms |
+| Applying 2,000 small files, with the slot's acquisition | 182 to 270 ms |
+| Applying 50 MB, likewise | 139 to 390 ms |
+
+A follower that replays one command, baseline and reset included, took 8.9, 8.4 and 8.5 ms of CPU, against 8.7, 8.3 and 8.1 ms on 8d213c5 in alternating runs.
+
+The walk still costs about 2 µs for each changed file. The first integration checked after every writing command, which made a terminal line take 2.2 ms instead of 0.6 ms, and 5.8 ms
+with 2,000 files. A follower that lags now gets only the last check. inotify would avoid the walk, but slots without root would share 128 instances; it was not built.
 
 ## External machines
 

@@ -1,6 +1,6 @@
 # shellcheck shell=sh
 # Runs each line of its standard input, and stops at the first that fails. The lines call these
-# functions, which need coreutils or BusyBox. The bytes that write_input takes follow its line.
+# functions, which need coreutils. The bytes that write_input takes follow its line.
 set -e
 # shellcheck disable=SC2034
 newline='
