@@ -54,7 +54,6 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [journal-62](bugs/journal-62.md) | evidence is old or partial |  |
 | [journal-63](bugs/journal-63.md) | `stat` shows a replay's change and birth times |  |
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
-| [restore-storm](bugs/restore-storm.md) | a login times out while many suspended slots are restored |  |
 | [retype-3](bugs/retype-3.md) | a typed-ahead Tab prevents the handoff |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
 | [signals-5](bugs/signals-5.md) | a line of a removed history file is recalled |  |
@@ -457,6 +456,10 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [spec-15](bugs/spec-15.md) | a script guessed sshd's rules for a login | spec-16 |
 | [spec-1](bugs/spec-1.md) | a checkpoint could refer to index rows that a power loss had undone |  |
 | [spec-13](bugs/spec-13.md) | a gateway's 404 was reported as a loss |  |
+| [restore-storm](bugs/restore-storm.md) | a login times out while many suspended slots are restored |  |
+| [spec-17](bugs/spec-17.md) | a prepared XA transaction delayed a host's stop |  |
+| [spec-20](bugs/spec-20.md) | a suspension started a MariaDB replica |  |
+| [probe-race](bugs/probe-race.md) | a suspension during the probe of a failed open deleted the slot |  |
 | [spec-18](bugs/spec-18.md) | a truncated bbolt file turned saving off |  |
 | [spec-2](bugs/spec-2.md) | a reset resumes a libvirt domain from its managed save image |  |
 | [spec-21](bugs/spec-21.md) | Cowrie events lack documented fields |  |

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/lab"
@@ -163,6 +165,21 @@ func (m fullMachine) copyDisk() (rollBack func()) {
 	}
 }
 
+// delayRestores blocks the opens of the host's suspended slots with file leases.
+func (m fullMachine) delayRestores(delay time.Duration) {
+	paths, err := filepath.Glob(filepath.Join(m.listDirectories()[0], "*.slot"))
+	if err != nil || len(paths) == 0 {
+		m.t.Fatalf("%s has no suspended slot: %v", m.host, err)
+	}
+	for _, path := range paths {
+		file, err := os.Open(path)
+		testenv.RequireNoError(m.t, err)
+		_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+		testenv.RequireNoError(m.t, err)
+		time.AfterFunc(delay, func() { file.Close() })
+	}
+}
+
 func (m fullMachine) waitForHealth() { m.RunCLI(m.t, "health", "--wait", "2m") }
 
 func (m fullMachine) restart() {
@@ -237,6 +254,7 @@ func TestDepartedVisitsSurviveTheLossOfTheirFullHost(t *testing.T) {
 	c.waitForArchives(t, used.agent)
 	rollBack := used.copyDisk()
 	used.restart()
+	used.delayRestores(3 * time.Second) // The logins are told of the host's progress after 2 s.
 	writeValues()
 	dirty.openClient().expectLine("echo new > /tmp/f; while sleep 0.1; do echo never idle; done", "never idle")
 	rollBack()
