@@ -77,7 +77,7 @@ func New(options Options) (*Agent, error) {
 		visits:           visit.NewDirectory(options.ReturnTTL),
 		inventoryChanges: make(chan struct{}, 1),
 	}
-	a.table.sendArchiveJob = a.archivers.sendJob
+	a.table.selectArchiver = a.archivers.selectProxy
 	a.SetAdapters(options.Adapters)
 	return a, a.SetHosts(options.Hosts)
 }

@@ -29,12 +29,13 @@ func (l *leaseTable) scheduleArchiveLocked(target *slot) {
 		if target.isReplaceable || !target.decoy.host.canSuspend {
 			target.archive.endIdlePeriod()
 		}
-		if target.archive.takeJob(time.Now()) {
-			go l.sendArchiveJob(link.ArchiveJob{Slot: target.name, Key: target.key, Ticket: target.archive.ticket})
+		if !target.archive.isPending() {
+			return
 		}
-		if target.archive.isPending() {
-			l.scheduleArchiveLocked(target)
+		if send := l.selectArchiver(); target.archive.takeJob(time.Now(), send != nil && target.decoy.host.isServingLocked()) {
+			go send(link.ArchiveJob{Slot: target.name, Key: target.key, Ticket: target.archive.ticket})
 		}
+		l.scheduleArchiveLocked(target)
 	})
 }
 
@@ -70,15 +71,8 @@ func (s *archiverSet) addProxy(ctx context.Context, control *link.Control) {
 	})
 }
 
-// sendJob drops job if no proxy is connected.
-func (s *archiverSet) sendJob(job link.ArchiveJob) {
-	if control := s.selectProxy(); control != nil {
-		control.Send(link.FrameArchiveJob, job)
-	}
-}
-
 // selectProxy takes turns among those that are connected. It returns nil if none is.
-func (s *archiverSet) selectProxy() *link.Control {
+func (s *archiverSet) selectProxy() (send func(link.ArchiveJob)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index := slices.IndexFunc(s.controls, func(control *link.Control) bool { return control.GetConnectionContext().Err() == nil })
@@ -87,7 +81,7 @@ func (s *archiverSet) selectProxy() *link.Control {
 	}
 	selected := s.controls[index]
 	s.controls = append(slices.Delete(s.controls, index, index+1), selected)
-	return selected
+	return func(job link.ArchiveJob) { selected.Send(link.FrameArchiveJob, job) }
 }
 
 // openSnapshot serves link.TransferSnapshot. It takes no lease, and so neither renews nor resumes the slot.

@@ -15,7 +15,7 @@ func TestArchiveJobIsRepeatedUntilItsIdlePeriodIsConfirmed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, jobs := newReadyLeaseTable(2, nil), make(chan link.ArchiveJob, 100)
 		l.setUtilization(l.hosts[0], link.Utilization{CanSuspend: true})
-		l.sendArchiveJob = func(job link.ArchiveJob) { jobs <- job }
+		l.selectArchiver = func() func(link.ArchiveJob) { return func(job link.ArchiveJob) { jobs <- job } }
 		request := newRequest(1)
 		held := grantLease(t, l, request)
 		l.retainSlot(held, true)
@@ -53,7 +53,11 @@ func TestArchiveJobIsRepeatedUntilItsIdlePeriodIsConfirmed(t *testing.T) {
 		expectJobs(time.Minute)
 
 		l.releaseLease(grantLease(t, l, request))
-		l.resetSlotLocked(held.slot)
+		l.setReady(l.hosts[0], false)
+		expectJobs(time.Minute + 500*time.Millisecond)
+		l.setReady(l.hosts[0], true)
+		expectJobs(time.Second, 0)
+		l.revokeSlots(l.hosts[0])
 		expectJobs(time.Minute)
 
 		request = newRequest(2)

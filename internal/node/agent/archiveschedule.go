@@ -32,12 +32,13 @@ func (s *archiveSchedule) endIdlePeriod() { s.dueTime = time.Time{} }
 
 func (s *archiveSchedule) isPending() bool { return !s.dueTime.IsZero() }
 
-// takeJob reports whether a job is to be sent now, and schedules its repetition.
-func (s *archiveSchedule) takeJob(now time.Time) (isDue bool) {
+// takeJob reports whether a job is to be sent now, and schedules its repetition. An outage, in
+// which isReachable is false, does not lengthen the delay.
+func (s *archiveSchedule) takeJob(now time.Time, isReachable bool) (isDue bool) {
 	switch {
 	case !s.isPending() || now.Before(s.dueTime):
 		return false
-	case s.transferCount > 0:
+	case s.transferCount > 0 || !isReachable:
 		s.dueTime = now.Add(minArchiveRetryDelay)
 		return false
 	}

@@ -40,8 +40,8 @@ type leaseTable struct {
 	lastSlotID uint64
 	// changed is closed and replaced when availability changes.
 	changed chan struct{}
-	// sendArchiveJob may block.
-	sendArchiveJob func(link.ArchiveJob)
+	// selectArchiver is archiverSet.selectProxy.
+	selectArchiver func() func(link.ArchiveJob)
 }
 
 type decoyState struct {
@@ -119,7 +119,7 @@ func newLeaseTable(returnTTL time.Duration) *leaseTable {
 		fullSlots:      map[visit.Slot]*slot{},
 		lastSlotID:     rand.Uint64N(1 << 62),
 		changed:        make(chan struct{}),
-		sendArchiveJob: func(link.ArchiveJob) {},
+		selectArchiver: new(archiverSet).selectProxy,
 	}
 }
 
