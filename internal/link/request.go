@@ -104,13 +104,25 @@ type RetainedSlot struct {
 	Generation uint64 `json:"generation,omitempty"`
 }
 
+// Pressure says how short of resources the machine of a decoy host is.
+type Pressure int
+
+// Each value includes the lower ones.
+const (
+	PressureNone Pressure = iota
+	// PressureHigh makes the agent suspend departed visits.
+	PressureHigh
+	// PressureCritical makes it treat the host's full machines as being at their session limits.
+	PressureCritical
+)
+
 // Utilization is a decoy host's report to its agent.
 type Utilization struct {
 	CPUPercent int `json:"cpu"`
 	// HasSpareResources lets departed visits exceed the session limits of the host's decoys.
 	HasSpareResources bool `json:"spare_resources,omitempty"`
-	// IsUnderPressure asks the agent to suspend departed visits, even below those limits.
-	IsUnderPressure bool `json:"pressure,omitempty"`
+	// Pressure applies even below those limits.
+	Pressure Pressure `json:"pressure,omitempty"`
 	// CanSuspend is set if the host accepts FrameSuspend.
 	CanSuspend bool `json:"suspends,omitempty"`
 	// CanShutDown is set if it also accepts FrameForceSuspend.

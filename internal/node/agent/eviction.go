@@ -173,7 +173,7 @@ func (l *leaseTable) freeCapacityLocked(requester *slot, request link.OpenReques
 	}
 	member := requester.decoy
 	isBelowLimit := len(member.slots)-member.stateCounts[slotIdle] < member.getSlotLimit()
-	if isBelowLimit && len(member.slots) < member.getRetentionLimitLocked() {
+	if isBelowLimit && len(member.slots) < member.getRetentionLimitLocked() && !member.isExhaustedLocked() {
 		return nil
 	}
 	var victim *slot
@@ -185,6 +185,8 @@ func (l *leaseTable) freeCapacityLocked(requester *slot, request link.OpenReques
 		})
 	}
 	switch {
+	case victim == nil && member.isExhaustedLocked():
+		return fmt.Errorf("the machine of %s is short of process ids", member.host.Name)
 	case victim == nil:
 		return fmt.Errorf("session limit %d is reached", member.getSlotLimit())
 	case !victim.isExpendable() && request.Protection == link.ProtectVisits,

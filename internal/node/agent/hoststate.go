@@ -43,14 +43,15 @@ type hostState struct {
 	requestSuspension func(frameType link.FrameType, slotID uint64)
 
 	// The table's mutex guards the remaining fields.
-	decoys                             []*decoyState
-	contained, ready                   bool
-	phase                              hostPhase
-	cpuPercent                         int
-	hasSpareResources, isUnderPressure bool
-	canSuspend                         bool
-	canShutDown                        bool
-	suspendedSlots                     map[uint64]*slot // by id
+	decoys            []*decoyState
+	contained, ready  bool
+	phase             hostPhase
+	cpuPercent        int
+	hasSpareResources bool
+	pressure          link.Pressure
+	canSuspend        bool
+	canShutDown       bool
+	suspendedSlots    map[uint64]*slot // by id
 	// owesSlotList is set while the host may have retained slots that the table lacks.
 	owesSlotList bool
 	// awaitedSlots has the departed visits that the host has presumably saved. Their logins wait for it until restartDeadline.

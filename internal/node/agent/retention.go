@@ -25,6 +25,11 @@ func (d *decoyState) getRetentionLimitLocked() int {
 	return d.getSlotLimit()
 }
 
+// isExhaustedLocked reports whether a further slot needs an eviction, whatever the session limit.
+func (d *decoyState) isExhaustedLocked() bool {
+	return d.host.pressure >= link.PressureCritical && d.Tier == protocol.Full && !d.host.IsSingleSlot()
+}
+
 // restartTimeout bounds how long logins wait for a host whose process has exited.
 const restartTimeout = 45 * time.Second
 
@@ -85,7 +90,7 @@ func (l *leaseTable) retainSlot(held *lease, isEscalated bool) {
 // slots are retained. Session limits can permit more slots than the machine has resources for.
 func (l *leaseTable) relieveHostLocked(retained *slot) {
 	const evictionCount = 2
-	if !retained.decoy.host.isUnderPressure {
+	if retained.decoy.host.pressure < link.PressureHigh {
 		return
 	}
 	for range evictionCount {

@@ -51,7 +51,7 @@ func (l *leaseTable) setUtilization(host *hostState, reported link.Utilization) 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	host.cpuPercent, host.hasSpareResources = min(max(reported.CPUPercent, 0), 100), reported.HasSpareResources
-	host.isUnderPressure = reported.IsUnderPressure
+	host.pressure = reported.Pressure
 	host.canSuspend, host.canShutDown = reported.CanSuspend && !host.IsSingleSlot(), reported.CanShutDown
 }
 

@@ -6,6 +6,8 @@ import (
 	"path"
 
 	"github.com/prometheus/procfs"
+
+	"decoysplice/internal/link"
 )
 
 // The thresholds of readResourcePercent.
@@ -14,22 +16,37 @@ const (
 	pressurePercent = 60
 	// From spareResourcePercent, they also count toward the session limits.
 	spareResourcePercent = 70
+	// From criticalTaskPercent of the process ids, slots only replace others. Without
+	// a free id, every Go process on the machine would crash at its next thread.
+	criticalTaskPercent = 85
+	unknownPercent      = 100
 )
+
+func getPressure(resourcePercent, taskPercent int) link.Pressure {
+	switch {
+	case taskPercent >= criticalTaskPercent && taskPercent != unknownPercent:
+		return link.PressureCritical
+	case resourcePercent >= pressurePercent:
+		return link.PressureHigh
+	default:
+		return link.PressureNone
+	}
+}
 
 // readResourcePercent returns the highest use among memory, process ids and descriptors.
 func readResourcePercent() int {
 	return max(readMemoryPercent(), readCgroupPercent(), readTaskPercent(), readDescriptorPercent())
 }
 
-// readMemoryPercent, like the other readers, returns 100 if the value is unknown.
+// readMemoryPercent, like the other readers, returns unknownPercent if the value is unknown.
 func readMemoryPercent() int {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 100
+		return unknownPercent
 	}
 	memory, err := proc.Meminfo()
 	if err != nil || memory.MemAvailable == nil {
-		return 100
+		return unknownPercent
 	}
 	return 100 - int(*memory.MemAvailable*100 / *memory.MemTotal)
 }
@@ -42,7 +59,7 @@ func readTaskPercent() int {
 	scanFile("/proc/sys/kernel/pid_max", "%d", &idLimit)
 	scanFile("/proc/sys/kernel/threads-max", "%d", &taskLimit)
 	if min(idLimit, taskLimit) == 0 {
-		return 100
+		return unknownPercent
 	}
 	return 100 * taskCount / min(idLimit, taskLimit)
 }
@@ -52,7 +69,7 @@ func readDescriptorPercent() int {
 	count, _ := self.FileDescriptorsLen()
 	limits, err := self.Limits()
 	if err != nil {
-		return 100
+		return unknownPercent
 	}
 	return int(100 * uint64(count) / limits.OpenFiles)
 }

@@ -15,7 +15,7 @@ func (h *Host) newUtilizationReporter(control *link.Control) func(percent int) {
 		resourcePercent := readResourcePercent()
 		current := link.Utilization{
 			CPUPercent:        min(max(percent, idlePercent), 100),
-			HasSpareResources: resourcePercent < spareResourcePercent, IsUnderPressure: resourcePercent >= pressurePercent,
+			HasSpareResources: resourcePercent < spareResourcePercent, Pressure: getPressure(resourcePercent, readTaskPercent()),
 			CanSuspend: h.store != nil, CanShutDown: h.store != nil, AcceptsReturnTTL: true,
 		}
 		if current != reported {
