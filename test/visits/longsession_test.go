@@ -1,0 +1,82 @@
+package visits
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/lab"
+)
+
+// uploadRandomFile stores size bytes at path, and returns their digest.
+func (m *multiplexer) uploadRandomFile(path string, size int64) string {
+	session, err := m.client.NewSession()
+	testenv.RequireNoError(m.t, err)
+	digest := sha256.New()
+	session.Stdin = io.TeeReader(io.LimitReader(rand.NewChaCha8([32]byte{}), size), digest)
+	testenv.RequireNoError(m.t, session.Run("cat > "+path))
+	return fmt.Sprintf("%x", digest.Sum(nil))
+}
+
+// longSessions each write on an emulator, and return a command that reads the result and its reply.
+var longSessions = map[string]func(m *multiplexer) (read, expected string){
+	"2,000 commands": func(m *multiplexer) (read, expected string) {
+		terminal := m.openChannel("")
+		for index := range 2000 {
+			terminal.exchangeText(fmt.Sprintf("echo %d > /tmp/f%[1]d\r", index), "~# ")
+		}
+		return "cat /tmp/f* | sort -u | wc -l", "2000"
+	},
+	"50 MB": func(m *multiplexer) (read, expected string) {
+		return "sha256sum < /tmp/f", m.uploadRandomFile("/tmp/f", 50_000_000) + "  -"
+	},
+}
+
+func TestLongSessionsAreHandedOffWithTheirWrites(t *testing.T) {
+	t.Parallel()
+	checks := map[string]func(visitor){}
+	for name, write := range longSessions {
+		for _, isReturning := range []bool{false, true} {
+			checks[fmt.Sprint(name, ", returning ", isReturning)] = func(v visitor) {
+				connection, startTime := v.openMultiplexer(), time.Now()
+				read, expected := write(connection)
+				v.t.Logf("the writes took %v", time.Since(startTime))
+				if isReturning {
+					connection.socket.Close()
+					connection = v.openMultiplexer()
+				}
+				startTime = time.Now()
+				expectEqual(v.t, connection.runCommand(trigger), triggerReply)
+				v.t.Logf("the trigger took %v", time.Since(startTime))
+				expectEqual(v.t, connection.runCommand(read), expected)
+			}
+		}
+	}
+	runChecks(t, lab.Options{}, map[string]map[string]func(visitor){"ssh": checks})
+}
+
+func TestWritersTakeNoSlotFromEscalations(t *testing.T) {
+	t.Parallel()
+	v := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
+	const groupCount, groupSize = 16, 50
+	startTime := time.Now()
+	expectInParallel(t, groupCount, strings.Repeat("x", groupSize)+triggerReply, func(groupIndex int) (replies string) {
+		for index := range groupSize {
+			connection := v.withSource(groupCount + groupIndex*groupSize + index).openMultiplexer()
+			replies += connection.runCommand("echo x > /tmp/f; cat /tmp/f")
+			connection.socket.Close()
+		}
+		return replies + v.withSource(groupIndex).runOnce(trigger)
+	})
+	t.Logf("%d writers took %v", groupCount*groupSize, time.Since(startTime))
+	v.withSource(groupCount).expectOnce("cat /tmp/f", "x")
+	if count := v.countCommits("handoff"); count != groupCount {
+		t.Errorf("%d sessions were handed off, expected %d", count, groupCount)
+	}
+	v.waitForGauge("agent-1", "slots_idle", groupCount)
+}
