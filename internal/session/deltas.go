@@ -77,6 +77,10 @@ func (m *Machine) applyLogEntries() {
 		if m.changed = true; !found {
 			continue
 		}
+		if m.reliesOnToken() && slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.submitted }) {
+			m.closeWithoutDeltas("visit: another connection has written while the session's owners were unreachable")
+			return
+		}
 		input := protocol.NewDelta(protocol.Delta{Operations: entry.Operations})
 		if entry.PayloadSize > 0 {
 			input.Command = strconv.FormatUint(version, 10)

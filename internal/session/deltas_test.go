@@ -193,6 +193,22 @@ func TestWriteThatRacesWithAnotherConnectionsIsNotConfirmed(t *testing.T) {
 	}
 }
 
+func TestReplyIsWithheldIfAnotherConnectionHasWrittenWithTheSessionsToken(t *testing.T) {
+	const closed = "finish visit: another connection has written while the session's owners were unreachable"
+	for hasWritten, expected := range map[bool][]string{false: {"send 0 next", "deliver old"}, true: {"close 0", closed}} {
+		h := newVisitHarness(t)
+		h.sendOnChannel(0, "read", protocol.Submit)
+		h.visitStatus.IsTokenUnconfirmed = true
+		h.sendReply(0, "old")
+		h.sendOnChannel(1, "next", protocol.Submit)
+		h.expectEffects("send 0 read")
+		if h.visitStatus.IsTokenUnconfirmed = false; hasWritten {
+			h.applyPeerDelta(1)
+		}
+		h.expectEffects(expected...)
+	}
+}
+
 func TestDeltaThatALostProxyHasAppendedIsNeitherAppliedNorRepeated(t *testing.T) {
 	h := newVisitHarness(t)
 	h.submitCommand("write late")

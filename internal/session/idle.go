@@ -17,7 +17,7 @@ func (m *Machine) FindIdlePrimary() (id LegID, verifier Verifier, found bool) {
 	return m.primary.id, m.primary.verifier, len(m.exchanges) == 0 && pendingSize == 0
 }
 
-// CloseAsIdle ends the session. If no exchange is open, it first delivers notices,
+// CloseAsIdle ends the session, and its running commands. If no exchange is open, it first delivers notices,
 // which tell the attacker of a timeout.
 func (m *Machine) CloseAsIdle(now time.Duration, reason string, notices []protocol.Message) {
 	if m.closeReason == "" && len(m.exchanges) == 0 && m.durableEpoch == m.epoch {
@@ -26,5 +26,7 @@ func (m *Machine) CloseAsIdle(now time.Duration, reason string, notices []protoc
 			m.effects.Deliver(notice)
 		}
 	}
-	m.HandleDisconnect(now, reason)
+	if m.HandleDisconnect(now, reason); m.closeDeadline > now+hangUpTimeout {
+		m.closeDeadline = now + hangUpTimeout
+	}
 }

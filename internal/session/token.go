@@ -77,7 +77,21 @@ func (m *Machine) acquireToken() (isHeld bool) {
 		}
 		m.options.Visit.RequestToken()
 	}
-	return t.phase.isHeld()
+	return m.hasConfirmedToken()
+}
+
+func (m *Machine) hasConfirmedToken() bool {
+	return m.visit.token.phase.isHeld() && !m.visit.status.IsTokenUnconfirmed
+}
+
+// hasLapsed reports whether the primary may have run a command although another connection had got the token.
+func (m *Machine) hasLapsed() bool {
+	return m.reliesOnToken() && (m.visit.status.IsTokenUnconfirmed || !m.log.isCurrent(m.visit.status.Version))
+}
+
+// reliesOnToken reports whether the primary's replies assume that the log has no entry which it lacks.
+func (m *Machine) reliesOnToken() bool {
+	return m.HoldsToken() && m.visit.token.phase != tokenGranted && m.primary != nil && m.primary.hasInput
 }
 
 // advanceToken follows dispatchInputs.

@@ -41,6 +41,8 @@ type VisitStatus struct {
 	// QueuedSize is that of the session's uncommitted deltas, and RemainingSize how much more the log takes.
 	QueuedSize    int
 	RemainingSize uint64
+	// IsTokenUnconfirmed is set while the visit's owners do not confirm that the session holds the token.
+	IsTokenUnconfirmed bool
 	// IsContended is set while another connection waits for the session's token.
 	IsContended bool
 	// IsSplit is set while several connections run on cheap decoys, and MayReunite if they could follow this one into a slot.
@@ -158,7 +160,7 @@ func (m *Machine) admitInput(input protocol.Message) bool {
 
 // admitOutput reports whether the visit lets the attacker get the primary's next output now.
 func (m *Machine) admitOutput(x *exchange, output protocol.Message) bool {
-	return m.primary.deltas.isEmpty() &&
+	return m.primary.deltas.isEmpty() && !m.hasLapsed() &&
 		(!m.options.Retention || (m.tier == protocol.Full || m.admitHiddenWrite(x, output)) && m.options.Visit.AdmitOutput())
 }
 
@@ -185,7 +187,7 @@ func (m *Machine) resolveVisitBlock() {
 // mayHandOff reports whether a slot with the session's state would have all writes of its visit.
 func (m *Machine) mayHandOff() bool {
 	v := &m.visit
-	return v.isStale || v.token.phase.isHeld() && m.log.isCurrent(v.status.Version)
+	return v.isStale || m.hasConfirmedToken() && m.log.isCurrent(v.status.Version)
 }
 
 // mayReplay reports whether l may be sent input. An input that changed nothing on the

@@ -56,6 +56,8 @@ type Status struct {
 	HasQuorum bool
 	// IsFenced is set once the session has moved to another proxy.
 	IsFenced bool
+	// HasToken is set while a majority confirms that the member holds the token. Version then has every confirmed write.
+	HasToken bool
 	// IsContended is set while the member holds the token and another asks for it.
 	IsContended bool
 	// IsAlone is set while the member holds the token of a split visit that has no slot and no other session.
@@ -249,6 +251,12 @@ func (m *Member) synchronizeLocked() {
 		m.committed = m.record.State
 	}
 	m.keepLogLocked()
+	hasToken := m.intent == intentHold && m.hasQuorumLocked(func(owner *ownerLink) bool { return owner.isPassed() && owner.view.HasToken })
+	if hasToken && m.record.Version != m.committed.Version && !m.appends.isRunning {
+		if hasToken = false; !m.proposal.isPending() {
+			m.proposeLocked(func(*State) {}) // It completes or discards the last holder's append.
+		}
+	}
 	m.advanceProposalLocked()
 	if m.hasLeft && !m.hasUnsavedChangesLocked() {
 		m.cancel()
@@ -259,6 +267,7 @@ func (m *Member) synchronizeLocked() {
 		HasQuorum:       m.hasQuorumLocked((*ownerLink).isAvailable),
 		IsContended:     m.intent == intentHold && slices.ContainsFunc(m.owners, (*ownerLink).isContended),
 		IsAlone:         m.isAloneLocked(),
+		HasToken:        hasToken,
 		AppendedVersion: m.appends.appendedVersion, AppendErr: m.appends.err, QueuedBytes: m.appends.queuedBytes, RemainingBytes: m.getRemainingBytesLocked(),
 	}
 	status.Version = m.committed.Version

@@ -16,4 +16,8 @@ a new slot's first terminal is `/dev/pts/0`. The prototype was dropped.
 **Left to try.** The binding gives both tiers the session's first terminal number, and the slot skips the lower ones. That would not cover `who`, `w` or `ps`,
 whose replies on an emulator lack the other connection.
 
-`TestKnownIssueOfATerminalNameThatKeepsAConnectionFromItsSlot` is expected to fail.
+**Since writes are deltas,** the two terminals could stay on their emulators and both work, which they do if one has written before a slot is free.
+Without the move to a slot, though, the first escalation after a write closes every reader that has seen the earlier state, which is the more common case.
+Either terminal can be the one that moves.
+
+`TestKnownIssueOfATerminalThatCannotFollowIntoASlot` expects the close.

@@ -1,10 +1,7 @@
 package e2e
 
 import (
-	"bufio"
-	"errors"
 	"fmt"
-	"io"
 	"net/netip"
 	"strings"
 	"testing"
@@ -101,50 +98,5 @@ func TestKnownIssueOfASubstringThatShowsTheNameOfAnExternalMachine(t *testing.T)
 	expectEqual(t, value, path)
 	if strings.HasSuffix(path, suffix) {
 		t.Errorf("the substring %q is now part of %s; delete the known issue", suffix, path)
-	}
-}
-
-// openClosableTerminal returns the output up to the end of each line's reply, or up to the close.
-func (g *target) openClosableTerminal() runCommand {
-	command := g.newSSHCommand("ssh", "-tt", "target")
-	stdin, stdinErr := command.StdinPipe()
-	stdout, stdoutErr := command.StdoutPipe()
-	testenv.RequireNoError(g.t, errors.Join(stdinErr, stdoutErr))
-	g.startCommand(command)
-	reader := bufio.NewReader(stdout)
-	readReply := func() (text string) {
-		for err := error(nil); err == nil && !promptPattern.MatchString(text); {
-			var word string
-			word, err = reader.ReadString(' ')
-			text += word
-		}
-		return text
-	}
-	readReply()
-	return func(line string) string {
-		_, _ = io.WriteString(stdin, line+"\r") // The session may have closed.
-		return readReply()
-	}
-}
-
-// Both emulators show /dev/pts/0, which only one terminal of the slot can have.
-func TestKnownIssueOfATerminalNameThatKeepsAConnectionFromItsSlot(t *testing.T) {
-	t.Parallel()
-	g := startCluster(t, lab.Options{CheapCounts: map[string]int{"ssh": 3}, ProxyCount: 1, FullCount: 1, ReturnTTL: time.Hour,
-		Rules: []byte("{version: 1, escalate_unsupported: false, hold_timeout_ms: 60000, escalate: {ssh: [factor]}}"),
-	}).takeTarget(t, "ssh")
-	testenv.RequireNoError(t, g.Kill("full-host-1"))
-	runFirst, runSecond := g.openClosableTerminal(), g.openClosableTerminal()
-	expectContains(t, runFirst("tty"), "/dev/pts/0")
-	expectContains(t, runSecond("tty"), "/dev/pts/0")
-	testenv.RequireNoError(t, g.Restart("full-host-1"))
-	other := g.takeTarget(t, "ssh")
-	testenv.WaitUntil(t, "another visit gets a slot", func() bool {
-		return other.newSSHCommand("ssh", "target", "factor 91").Run() == nil
-	})
-	outputs := runSecond("factor 91 | tee /tmp/f") + runFirst("cat /tmp/f")
-	t.Logf("the outputs are %q", outputs)
-	if strings.Count(outputs, "91: 7 13") == 2 {
-		t.Error("both terminals now share the slot; delete the known issue")
 	}
 }

@@ -158,3 +158,29 @@ func TestTerminalsThatHaveWrittenWithoutASlotStayOnTheirEmulators(t *testing.T) 
 		v.waitForFreeSlot()
 	}
 }
+
+// The known issue reunion-1: only one of the terminals can be /dev/pts/0 in a slot.
+func TestKnownIssueOfATerminalThatCannotFollowIntoASlot(t *testing.T) {
+	t.Parallel()
+	v := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
+	v.drainFullMachine()
+	var terminals []*channel
+	for range 2 {
+		terminals = append(terminals, v.openMultiplexer().openChannel(""))
+		terminals[len(terminals)-1].exchangeText("tty\r", "~# ")
+	}
+	earlierCount := v.countCommits("handoff")
+	v.RunCLI(t, "drain", "full-1", "--undo")
+	testenv.WaitUntil(t, "a connection is handed off", func() bool { return v.countCommits("handoff") > earlierCount })
+	var confirmed []string
+	for index, terminal := range terminals {
+		fmt.Fprintf(terminal.stdin, "echo %d >> /tmp/f\r", index)
+		if _, err := terminal.output.ReadString('#'); err == nil {
+			confirmed = append(confirmed, fmt.Sprint(index))
+		}
+	}
+	if len(confirmed) != 1 {
+		t.Fatalf("the confirmed writes are %q, expected one close", confirmed)
+	}
+	v.expectOnce("cat /tmp/f", confirmed[0])
+}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/base/hrtimer"
@@ -57,7 +58,7 @@ type relay struct {
 	closeReason string
 	drainTimer  *time.Timer
 	// isDrained is set once the last output has been written.
-	isDrained bool
+	isDrained atomic.Bool
 	// handoffStartTime is zero unless an escalation awaits its outcome.
 	handoffStartTime time.Time
 	splice           spliceState
@@ -290,8 +291,7 @@ func (r *relay) handleDelivered(size int, err error) {
 }
 
 func (r *relay) closeIfDrainedLocked() {
-	if !r.isDrained && (r.closeReason != "" || r.machine.IsClosed()) && r.outbox.isEmpty() {
-		r.isDrained = true
+	if (r.closeReason != "" || r.machine.IsClosed()) && r.outbox.isEmpty() && !r.isDrained.Swap(true) {
 		go r.closeAttacker()
 	}
 }

@@ -26,7 +26,7 @@ func (e *effects) GetStatus() session.VisitStatus {
 	status, sessionID := e.visit.member.GetStatus(), e.binding.SessionID
 	return session.VisitStatus{
 		Version: status.Version, QueuedSize: status.QueuedBytes, RemainingSize: status.RemainingBytes,
-		IsContended: status.IsContended, IsSplit: status.IsSplit, MayReunite: status.MayReunite(sessionID),
+		IsTokenUnconfirmed: !status.HasToken, IsContended: status.IsContended, IsSplit: status.IsSplit, MayReunite: status.MayReunite(sessionID),
 		HasHiddenWrites: status.Pin.HasOtherWriter(sessionID), HasUnloggedWrites: status.Pin.PreventsHandoff(sessionID) && !status.HasSlot(),
 	}
 }
