@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/lab"
 )
 
@@ -79,4 +81,24 @@ func TestWritersTakeNoSlotFromEscalations(t *testing.T) {
 		t.Errorf("%d sessions were handed off, expected %d", count, groupCount)
 	}
 	v.waitForGauge("agent-1", "slots_idle", groupCount)
+}
+
+func TestUploadBeyondTheQuotaNeedsASlot(t *testing.T) {
+	t.Parallel()
+	const size = 24 << 20
+	v := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
+	replaceInFile(t, filepath.Join(v.Directory, config.FileName), "\nreturn_ttl:", "\nvisit_storage: {visit_mib: 8}\nreturn_ttl:")
+	v.RunCLI(t, "config", "apply")
+	v.drainFullMachine()
+	v.expectOnce("echo kept > /tmp/kept", "")
+	expectContains(t, runCommand(v.newSSHCommand("ssh", "target", "cat > /tmp/f"), strings.Repeat("x", size)), "No space left on device")
+	storedSize := v.runOnce("wc -c < /tmp/f")
+	v.expectOnce("cat /tmp/kept", "kept")
+
+	v.RunCLI(t, "drain", "full-1", "--undo")
+	v.waitForFreeSlot()
+	v.expectOnce(trigger+"; cat /tmp/kept; wc -c < /tmp/f", triggerReply+"\nkept\n"+storedSize)
+	other := v.withSource(1)
+	digest := other.openMultiplexer().uploadRandomFile("/tmp/f", size)
+	other.expectOnce("sha256sum < /tmp/f", digest+"  -")
 }

@@ -1,0 +1,87 @@
+# Storing a visit's writes as data
+
+## Problem
+
+In 8d213c5, an emulator's writes existed only as a transcript of timed keystrokes, which a slot had to replay. A handoff may abort, but that
+replay had to succeed, so each difference between the emulator and bash was lost data. Ten open bugs had this cause, and so had most regressions
+of earlier fixes: an early Ctrl-C lost a write, and a late one invented one. Each write also took a slot. With 100 visits a second that only ran
+`echo x > /tmp/f`, 3 of 16 escalations got a full machine.
+
+| Option | Assessment |
+|---|---|
+| Emulators confirm no write | Least code. Every upload escalates, and writes fail during a shortage. Not built. |
+| A slot runs each write before its reply | Exact, but a shortage stalls every writer. Not built. |
+| One emulator for all connections of a visit | Votes and handoffs become transactions over several proxies. Not built. |
+| **Emulators report their effects, and the visit stores them** | A replay only moves a session, so a wrong one costs a handoff. |
+
+This page covers the session's side. [The state check](state-check.md) has the slot's.
+
+## Decisions
+
+**When a delta is appended.** At once, and not with its reply, so the commit overlaps the pacing and the capture log's sync. Only the write to the attacker's
+socket waits for it. A delta waits for a vote on the oldest exchange of its channel; waiting for any vote would deadlock a pipelined client.
+Backpressure is on input. On output, an upload would starve the other channels.
+
+**Failover in the middle of a write.** The new emulator repeats deltas that the log has, and a rename cannot be applied twice.
+Rewinding the log is too heavy, and a state check is impossible in a running command. So each delta has a fingerprint without its times,
+and an emulator is promoted only with the same sequence. The session keeps one count and one hash, whatever the upload's size.
+
+**Payloads.** The transcript has only the operations of other connections' deltas. A leg's writer streams the payloads from the log, one at a time,
+so a login after a 50 MB upload transfers none of it.
+
+**Overlap.** Without a slot, connections pass a token. The holder first gets a barrier through its emulator, so that the log has every write of its inputs.
+Others apply a delta as soon as it commits. What remains is a timer's write that races with such a delta. A barrier after each delta detects that, and the
+session closes without confirming it. Merging the two was rejected: two appends at one offset would lose a confirmed line.
+
+**The move to one slot.** The first version dropped it, since overlapping emulators now see each other's writes. Two existing tests failed, rightly:
+once one connection escalates, the other must replay its reads in a slot that has changed. So they still move while nobody has written, and [reunion-1](bugs/reunion-1.md) stays.
+
+**A lost token.** The first version checked only that a majority answers. After a partition, a reply could then lack a write that another connection had confirmed.
+Reading found that, and no test did. Commands and replies now wait until a majority confirms the token.
+
+**Third-party decoys.** The first version only pinned the visit to its server. No returning Redis visit could then escalate, and three tests failed.
+The log now gets the connections' transcripts, which an escalation replays in order. [An earlier log of requests](bugs/requestlog-1.md) caused six bugs because
+its history was partial and unverified, and had to succeed. This one compares every reply, and gives up after an overlap or a write without a reply.
+It omits idle time, like any replay, so a key that has expired unread returns in the slot.
+
+**Commands that outlive their connection** used to run in a slot. The emulator now finishes them, for up to 10 minutes, after the socket has closed.
+A command that the emulator refuses does not run at all if its client resets the connection before the handoff.
+
+## Timing
+
+The plan was to delete most of `timing.go`. Its rules for overlapping sleepers, held writes and the time of keys went. The others stay, because without them
+a handoff would fail that works today: a wrong replay is detected, but with one full machine there is no second.
+
+- Keeping the original delays in the first replay makes a handoff after `sleep 100` and Ctrl-C take as long as the attacker had waited. They apply after a divergence.
+- A slot is followed through each sleep of a command's first 2 s with a barrier.
+- A first version ignored the mark of a sleep on a terminal's echo, and a second that sleeps of up to 200 ms have none. Both sent Ctrl-C before a `cd`.
+  The slot was rejected each time, where 8d213c5 had misplaced the next write.
+- A check after every write tripled the replay of 2,000 commands. A slot that lags is now checked once.
+
+The check does not cover shell variables, or a command that is running at the handoff.
+
+## Size and cost
+
+The cut-over removed 2,758 lines of product code and added 1,403. Of those, 1,957 were whole files: the copy, the backups, their restoration and their rules.
+
+An uploaded byte is in the capture log on two machines, in the transcript's spill file, and in the visit's log on two owners. It crosses the network
+to the emulator, back as a payload, and to both owners. A follower stores it once more. Before, it was in the capture log, the transcript, one backup and a slot.
+
+One run on a 32-core AMD EPYC VM at a load average of 114, so these are upper bounds, and no comparison with 8d213c5 was possible:
+
+| Session | Writes | Trigger in the same connection | Trigger in the next |
+|---|---|---|---|
+| 2,000 terminal lines that each create a file | 20 and 30 s | 33 ms | 248 ms |
+| 50 MB on stdin | 1.5 and 3.3 s | 22 ms | 357 ms |
+
+800 writing visits in 8 s, with one full host, left no slot behind, and all 16 escalations among them committed.
+
+## The simulator
+
+`test/simulator` has a model of the log, the token and another connection. It checks that each confirmed write is committed before its reply, once, and by the
+delivering leg on top of exactly the log's state; that every leg gets the other's deltas in order; and that a slot which has silently lost a write is not promoted.
+It was written after the mechanism's first version, and before its first run. It found:
+
+- a handoff for another connection before the first primary had attached;
+- a hold without a deadline while the token was away;
+- in 7 of 100,000 seeds, a handoff that waited for deltas which only a primary could take, after two had crashed.
