@@ -74,7 +74,7 @@ func TestDepartedVisitSurvivesWhileASlowerDecoyHasFreeSlots(t *testing.T) {
 	}
 	departed.occupySlots(slotCount)
 
-	t.Log("a copy of writes can evict, unlike the speculative followers of those connections")
+	t.Log("the handoff for a second login can evict, unlike the speculative followers of those connections")
 	for index := range 3 {
 		writer := departed.withSource(200 + index).openClient()
 		writer.runLine(irreproducibleLine)

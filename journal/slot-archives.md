@@ -1,0 +1,77 @@
+# Archives of slots
+
+Figures are from a 32-core AMD EPYC VM that other work kept at a load average of 35 to 120, so times are upper bounds.
+
+## Problem
+
+A slot was its visit's only copy, so the loss of a full host's machine ended every visit on it ([journal-1](bugs/journal-1.md)). By `workloads/peak.yaml`, about 97% of those have departed. The goal: a visit survives from 5 s after its last connection, continues within 2 s of its login, and never gets an older state.
+
+## Who drives the upload
+
+| Option | Assessment |
+|---|---|
+| The departing connection's proxy | Least code. But a proxy that is lost with its connection leaves the visit dirty for good, and no proxy knows that it was the last. |
+| The agent, as a client of the owners | It knows when a slot is idle. But it would need links to other agents and to witnesses, and the right to change any visit. |
+| **The agent schedules, and any proxy moves the bytes** | Chosen. The agent repeats a job until a proxy confirms it. It needs no new trust, and no hook in a connection's end. |
+
+`archiveSchedule` provides only liveness. Safety is the compare-and-swap in the comment of package `slotarchive`, so a job can be lost, late or repeated. Its steps have a fixed order: a connection opens its session and then marks the visit dirty; a job reads the state and then takes the snapshot.
+
+A mark at the first *write* is not enough. A reader can see what a background job has written since the snapshot, so every connection marks before its first output.
+
+## The snapshot
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Stopping programs | `ptrace` from a thread of the host, whose exit detaches every tracee in any state | `SIGSTOP`, which a shell with job control reports and a handler of `SIGCONT` sees. A cgroup freezer, which a rootless host lacks. |
+| Databases | Flush, freeze, and recover at the restore | A shutdown and a start, as in a suspension: it ends settings in memory and stalls a login for 0.2 to 0.4 s. It remains for unlogged tables, which a recovery empties. |
+| A database's template layer | Included, as the merged data directory | Leaving it out. Each host runs its own `initdb`, so one host's upper layer does not fit another's template. Shipping it as a layer would make a host mount another's file system. |
+| Identity of the image | A digest of the package database and the accounts | The layer's path and time, which differ on each machine. |
+| A login during the snapshot | It aborts the snapshot at its next write | Waiting. The login still waits for a flush script, or for the restart that unlogged tables need. |
+
+`BenchmarkSnapshot`, on new slots, with compression:
+
+| Protocol | Time | Raw | Stored | Restore |
+|---|---|---|---|---|
+| Modbus | 0.03 ms | 4 kB | 15 B | under 1 ms |
+| S7comm | 0.04 ms | 13 kB | 113 B | under 1 ms |
+| Shell | 3 ms | 12 kB | 3.4 kB | 22 ms |
+| MariaDB | 130 ms | 22 MB | 0.8 MB | 227 ms |
+| PostgreSQL | 235 ms | 33 MB | 3.9 MB | 253 ms |
+
+At 17 departures a second, with a twentieth for each database, that computes to about 0.35 cores and 4 MB/s for each copy. It was not run at peak. Slots of visits without writes, and those that no connection has used since their archive, are skipped. One that was only read is saved again, since a job or `wtmp` may have changed it. Storing each host's template once would remove most of a database's cost; that was not tried.
+
+| Random bytes in a shell | Archive current after | Login after the host's loss |
+|---|---|---|
+| 10 MB | 1.6 s | 1.2 s |
+| 50 MB | 1.9 s | 1.4 s |
+| 200 MB | 4.8 s | 3.5 s, which misses the goal |
+
+**Wrong guesses.** `FLUSH ENGINE LOGS` does nothing while `innodb_flush_log_at_trx_commit` is 0; the test lost a committed row. A plain `FLUSH TABLES` would drop the caches of sequences in the live slot, so only tables without a log are flushed.
+
+## When to leave a host
+
+A paused host and a dead one look alike, and only that host has the programs. Nothing happens until a login. That starts a restore after 0.1 s of silence, and switches to it 1 s after the connection began. An earlier answer wins, and the copy is discarded. A host that is slow but answers probes is never left. So a login during an agent's restart of over a second does cost the programs; the goal of 2 s allows no longer wait.
+
+The first version waited 1.25 s from the open, and took up to 2.3 s for a paused machine. Its agent is also an owner, which cost 0.5 s for the record and 1 s for a copy of the archive. The wait now counts from the connection's start, and that agent's copy is read last.
+
+With stock clients of five protocols, in four runs, archives were current 1.0 to 2.0 s after the last write. Logins after an erased, paused or cut-off host took 1.0 to 1.6 s in three runs, and up to 2.7 s in one at a load average of 120. In that run, the logins after an old disk took up to 4.5 s.
+
+## Old disks
+
+The agent's `spool.db` detected an old copy of a host's directory, unless it was as old. Each session now raises the slot's generation, and the visit's record has that before the first output. The agent's check remains, because a controller's memory also changes during a connection. Local suspension and crash recovery remain too: they save dirty visits, which have no archive. Their format is unchanged.
+
+## Saving idle connections
+
+It works, and is on. The connection's proxy takes the snapshot after 2 to 4 s without a message, if its session is the slot's only one. Three things were needed:
+
+- The next *output* marks the visit, not the next input. Otherwise a key that is typed at a dead host would end the visit.
+- The host checks the leg's epoch, so that a proxy that has lost the session cannot save it under its successor.
+- A session that can fail over is left alone, since an archive frees the log that its replay needs.
+
+The loss of the host still closes the connection, but the next login continues. The cost is one round trip before the next output, and a snapshot in each pause, for at most a twentieth of the session's time. A database with unlogged tables is not saved while connected.
+
+## Evidence
+
+- `TestModel` in `slotarchive` has real owners and the real archiver and restorer, with logins that race with uploads, crashes of proxies, pauses, partitions, background jobs, and empty and old disks. It was written after the mechanism, not before. It passed 5,000 seeds with 102,255 outputs, and SEEDS more with idle saves. Without the check of the generation, of the dirty flag, or of the slot's generation, it failed at seeds 16, 2 and 21. Its first version missed the second, because it had no partition in which one proxy leaves a host that another still uses.
+- 36 visits, 6 of them MariaDB, incremented a counter for 160 s through 24 kills, pauses and partitions of full hosts, agents and proxies. 1,609 connections read a correct value, none an old one, and 12 failed. 95 restores were offered, and all 36 visits were served at the end.
+- [restore-storm](bugs/restore-storm.md): 180 of 180 logins were served, where 3 had been.
