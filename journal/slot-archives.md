@@ -72,6 +72,7 @@ The loss of the host still closes the connection, but the next login continues. 
 
 ## Evidence
 
-- `TestModel` in `slotarchive` has real owners and the real archiver and restorer, with logins that race with uploads, crashes of proxies, pauses, partitions, background jobs, and empty and old disks. It was written after the mechanism, not before. It passed 5,000 seeds with 102,255 outputs, and SEEDS more with idle saves. Without the check of the generation, of the dirty flag, or of the slot's generation, it failed at seeds 16, 2 and 21. Its first version missed the second, because it had no partition in which one proxy leaves a host that another still uses.
+- `TestModel` in `slotarchive` has real owners and the real archiver and restorer, with logins that race with uploads, crashes of proxies, pauses, partitions, background jobs, and empty and old disks. It was written after the mechanism, not before. It passed 5,000 seeds with 102,255 outputs, and 1,500 more with idle saves. Without the check of the generation, of the dirty flag, or of the slot's generation, it failed at seeds 16, 2 and 21. Its first version missed the second, because it had no partition in which one proxy leaves a host that another still uses.
 - 36 visits, 6 of them MariaDB, incremented a counter for 160 s through 24 kills, pauses and partitions of full hosts, agents and proxies. 1,609 connections read a correct value, none an old one, and 12 failed. 95 restores were offered, and all 36 visits were served at the end.
 - [restore-storm](bugs/restore-storm.md): 180 of 180 logins were served, where 3 had been.
+- A lab of 8d213c5 with a suspended shell and a suspended MariaDB slot was started with this build. Both were archived, and both read their data after one of the hosts had been killed. That was one manual run.
