@@ -79,7 +79,7 @@ func (v *visitModel) run() (isServed bool) {
 	for index := range 8 {
 		connections.Go(func() {
 			v.sleepUpTo(4 * time.Second)
-			v.runConnection(fmt.Sprint("s", index))
+			_ = v.runConnection(fmt.Sprint("s", index)) // A fault may close it.
 		})
 	}
 	v.injectFaults()

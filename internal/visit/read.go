@@ -58,8 +58,12 @@ func (m *Member) checkLog(version uint64) {
 	m.mutex.Lock()
 	keepsVisit := m.keepsVisit
 	m.mutex.Unlock()
-	if !keepsVisit {
-		for range m.ReadDeltas(m.ctx, 0, version, WithoutPayloads) { //nolint:revive // Its end keeps the visit.
+	if keepsVisit {
+		return
+	}
+	for _, err := range m.ReadDeltas(m.ctx, 0, version, WithoutPayloads) { // Its end keeps the visit.
+		if err != nil {
+			return
 		}
 	}
 }
