@@ -217,6 +217,22 @@ func TestAnswerFromBeforeTheLossOfADiskDoesNotCount(t *testing.T) {
 	})
 }
 
+func TestNewDeploymentServesWhileAnOwnerHasNeverStarted(t *testing.T) {
+	runOnCluster(t, threeAgents, func(t *testing.T, c *modelCluster) {
+		for _, name := range threeAgents.Agents {
+			c.stopOwner(name)
+		}
+		for _, name := range threeAgents.Agents[:2] {
+			c.startOwner(name, NewDirectory(returnTTL))
+			time.Sleep(10 * time.Second)
+		}
+		if c.owners["a"].IsRecovering() || c.owners["b"].IsRecovering() {
+			t.Fatal("an owner waits for one that has never had a visit")
+		}
+		c.expectPayloadSizes(t)
+	})
+}
+
 func TestIntactOwnerVotesBesideAFailedOne(t *testing.T) {
 	runOnCluster(t, threeAgents, func(t *testing.T, c *modelCluster) {
 		owners := c.rankOwnerNames()

@@ -61,6 +61,9 @@ func (c *Client) repairRecords(ctx context.Context) (copies []blobCopy, isComple
 	r.startCalls(ctx)
 	startedCount := len(r.owners) - len(r.listFailedOwners())
 	roundID, isNewDeployment := r.chooseRoundID()
+	if isNewDeployment && 2*startedCount <= len(r.owners) {
+		return nil, true // The next owner that connects starts another round.
+	}
 	r.runOnOwners(func(owner *repairedOwner) (err error) {
 		if err = owner.call.send(repairRequest{RoundID: &roundID}); err == nil {
 			owner.listed, err = receiveBallots(owner.call)
@@ -118,8 +121,8 @@ func (r *repairRound) listFailedOwners() (names []string) {
 	return names
 }
 
-// chooseRoundID keeps the owners' common id unless one recovers. A deployment is new if most
-// owners answer, and none of those has ever had a file.
+// chooseRoundID keeps the owners' common id unless one recovers. A deployment is new if no
+// owner that answers has ever had a file, provided that most answer.
 func (r *repairRound) chooseRoundID() (roundID uint64, isNewDeployment bool) {
 	roundIDs, blankCount, answerCount := map[uint64]bool{}, 0, 0
 	for _, owner := range r.owners {
@@ -137,7 +140,7 @@ func (r *repairRound) chooseRoundID() (roundID uint64, isNewDeployment bool) {
 	if len(roundIDs) > 1 || roundID == 0 {
 		roundID = rand.Uint64() | 1
 	}
-	return roundID, blankCount == answerCount && 2*answerCount > len(r.owners)
+	return roundID, blankCount == answerCount
 }
 
 func (r *repairRound) findLatestEntries() map[Key]latestEntry {
