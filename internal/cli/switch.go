@@ -22,7 +22,7 @@ func newSwitchCommand() *cobra.Command {
 			return err
 		}
 		mux := http.NewServeMux()
-		defer witness.Start(command.Context(), mux, node.Directory, member, process.monitor)()
+		defer witness.Start(command.Context(), mux, node.Node, member, process.monitor)()
 		return steer.RunSwitch(command.Context(), node, process.credentials, member.GetState, process.monitor, mux)
 	})
 }

@@ -42,14 +42,14 @@ func (d *Directory) CountStoredBytes() int64 {
 }
 
 // RegisterMetrics adds the gauges of an owner's storage.
-func (d *Directory) RegisterMetrics(registry *monitor.Monitor) {
+func (d *Directory) RegisterMetrics(registry *monitor.Monitor, isOwner func() bool) {
 	registry.AddGauge("visit_stored_bytes", "Size of the node's copies of visits' logs and archives.", func() float64 { return float64(d.CountStoredBytes()) })
 	registry.AddGauge("visit_storage_limit_bytes", "Size that those copies may reach.", func() float64 {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		return float64(d.usage.getNodeLimit())
 	})
-	registry.AddFlag("visit_owner_recovering", "1 until the node has caught up from the other owners of its visits.", d.IsRecovering)
+	registry.AddFlag("visit_owner_recovering", "1 until the node has caught up from the other owners of its visits.", func() bool { return isOwner() && d.IsRecovering() })
 }
 
 // updateEntry follows each change of e's record or blobs.

@@ -56,6 +56,11 @@ func (d *Deployment) ListVisitOwners() (owners VisitOwners) {
 	return owners
 }
 
+// IsWitness reports whether the named node is an owner of visits, but no agent.
+func (d *Deployment) IsWitness(name string) bool {
+	return slices.Contains(d.ListVisitOwners().ListWitnesses(), name)
+}
+
 // addWitnesses extends witnesses to at most three, with up to machineLimit owners on a
 // machine. Only one is a controller, since visits must survive the loss of all of those.
 func (d *Deployment) addWitnesses(witnesses, candidates []Node, machineLimit int) []Node {

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/cluster/pki"
@@ -32,15 +33,15 @@ func Handle(ctx context.Context, mux *http.ServeMux, directory *visit.Directory)
 	linkTunnel.Handle(mux, link.NewConnHandler(ctx, func(context.Context, *link.Control) link.Handler { return proxyHandler{directory} }))
 }
 
-// Start is Handle for a directory that is stored in nodeDirectory, and follows the settings of member.
-func Start(ctx context.Context, mux *http.ServeMux, nodeDirectory string, member *control.Member, metrics *monitor.Monitor) (closeStore func()) {
+// Start is Handle for a directory that is stored in that of node, and follows the settings of member.
+func Start(ctx context.Context, mux *http.ServeMux, node config.Node, member *control.Member, metrics *monitor.Monitor) (closeStore func()) {
 	directory := visit.NewDirectory(member.GetState().Deployment.ReturnTTL)
 	member.Watch(func(state control.State) {
 		directory.SetReturnTTL(state.Deployment.ReturnTTL)
 		directory.SetLimits(state.Deployment.VisitStorage)
 	})
-	directory.RegisterMetrics(metrics)
-	closeStore = directory.OpenStore(nodeDirectory)
+	directory.RegisterMetrics(metrics, func() bool { return member.GetState().Deployment.IsWitness(node.Name) })
+	closeStore = directory.OpenStore(node.Directory)
 	Handle(ctx, mux, directory)
 	return closeStore
 }

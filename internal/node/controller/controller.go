@@ -84,7 +84,10 @@ func Run(ctx context.Context, deployment *config.Deployment, node config.Control
 	mux := http.NewServeMux()
 	c.visits = visit.NewDirectory(deployment.ReturnTTL)
 	defer c.visits.OpenStore(node.Directory)()
-	c.visits.RegisterMetrics(metrics)
+	c.visits.RegisterMetrics(metrics, func() bool {
+		current := c.store.Load()
+		return current != nil && current.getSnapshot().deployment.IsWitness(node.Name)
+	})
 	witness.Handle(ctx, mux, c.visits)
 	requestAdmission.Handle(mux, c.admitPeer)
 	getDiskState.Handle(mux, c.readDiskState)

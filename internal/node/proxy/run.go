@@ -100,7 +100,7 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	})
 	mux := s.newOperatorMux()
 	s.handleSwitchCalls(mux)
-	defer witness.Start(ctx, mux, node.Directory, member, nodeMonitor)()
+	defer witness.Start(ctx, mux, node, member, nodeMonitor)()
 	s.startMoves(ctx, credentials, mux, nodeMonitor)
 	group.Go(func() error { return rpc.Serve(ctx, callListener, mux) })
 	group.Go(func() error { s.repairVisits(ctx); return nil })
