@@ -1,0 +1,93 @@
+# The visit log
+
+## Problem
+
+In 8d213c5 an emulator's writes existed only as a transcript, which a slot had to replay. Each difference between the emulator and
+bash lost data, and each write took a slot. The lab's model test shows the second part there: while no slot is free, 14 visits get no answer within a minute.
+
+The owners also had a hole that nobody had reported. A write on two of three, an old or empty disk on one of those, and a login at that one and the
+third gave an older state.
+
+## Where the deltas go
+
+Only the last option was built; the others were rejected on paper.
+
+| Option | Assessment |
+|---|---|
+| Every delta in every owner's log, as in Raft | One round trip, but three or five copies of each upload. Logs need terms and truncation, which an old disk forgets. |
+| Bytes to two owners beside the proposal | One round trip and two copies. But a record can then name bytes that never arrived, and a reader cannot tell that from a loss. |
+| Bytes to two owners, then the proposal | Any accepted record names only stored bytes. Two round trips and a file for `echo x > f`. |
+| **That, with up to 4 KiB in the record** | The common write takes one round trip and no file. CASPaxos itself completes or discards an unfinished append. |
+
+A blob has one writer and a random id, so a copy that is long enough is right, and the record names no holders. A repair therefore
+changes no record, and can run beside the writer. Each new writer starts a segment; beyond 16, it merges those that are no larger than their successors.
+
+**The lease is the token, and safety is a compare-and-swap on the version.** A field for the lease was written first. It cost two round trips at
+each returning login, closed sessions whose token had only lapsed, and excluded nothing that the version and the session's epoch do not.
+A delta's id is its session and version.
+
+`IsDirty` is the release's `Writer`. Its records thus need no conversion, and a slot without a write can still start over.
+
+## An owner that may have forgotten
+
+| Option | Assessment |
+|---|---|
+| Trust it, as the release did | An older state after one lost disk and one missed write. |
+| Distrust every start for `return_ttl` | A new deployment would tolerate no failure for ten minutes. |
+| Catch up at every start | A mere restart beside a failed owner would stop visits that the release served. |
+| **Catch up, unless the files are those that the last process left** | An empty file's inode and change time, and the boot id, are in the database. Logins still ask such an owner's peers until a repair has run. |
+
+Proxies repair, since owners have no links to each other and all-to-all lists would not scale. A round lists each owner once.
+
+An acknowledgment from before the loss of a disk can complete a majority after the owner has caught up without it. Each round
+therefore marks its sources, and a member that sees a new mark asks all owners again.
+
+## Copies of an uploaded byte
+
+| | 8d213c5 | Now |
+|---|---|---|
+| Capture log | 2 | 2 |
+| The proxy's transcript | 1 | 1 |
+| Backup on another proxy | 1 | 0 |
+| A slot | 1, always | 1, only for a follower or a handoff |
+| Owners | 0 | 2, until an archive with 2 copies replaces them |
+
+Beyond those, the byte now returns from the emulator to the proxy in a delta. `TestPayloadIsSentToTwoMachines` bounds the traffic to owners at 2.02 times the payload.
+
+## Cost
+
+On a 32-core AMD EPYC VM **with a load average of 100 to 140 from other work**, so the times show only the order of magnitude. A lab with three agents, no pacing, one Go client; three alternating runs.
+
+| Figure | 8d213c5 | Now |
+|---|---|---|
+| `echo x` at p50, ms | 4.6, 5.5, 5.1 | 6.8, 4.3, 7.1 |
+| `echo x >> /tmp/f` at p50, ms | 6.1, 6.1, 6.7 | 7.4, 4.9, 5.0 |
+| CPU of proxies and agents for 300 of those, s | 1.41, 1.39, 1.33 | 1.70, 1.33, 1.73 |
+| Upload of 50 MB, s | 1.12, 1.04, 1.46 | 2.66, 1.65, 1.53 |
+| Its CPU on proxies and agents, s | 1.46, 1.44, 1.69 | 3.51, 2.03, 2.35 |
+| The next login, with a trigger, s | 0.22, 0.69, 0.66 | 0.95, 0.90, 0.62 |
+
+Uploads are dearer. `BenchmarkAppend`, which has a proxy and three owners in one process, takes 0.69 to 0.74 ms of CPU for a delta of 200 bytes, and 8.5 to 9.1 ms
+for 2 MiB. Over half of the first is JSON: each owner decodes the record, logs it and sends it back. Omitting that echo, and reusing the buffers of chunks, were not tried.
+
+The files of copies, backups, restores, reunions, stored files and earlier logins had 2,175 lines. Without tests, `internal/session` and the proxy have shrunk by about 590 lines in all, and `internal/visit` has grown by about 2,530.
+
+## Tests
+
+`TestModel` runs eight connections under 14 faults for each seed, in virtual time. The seed fixes the choices, but not the scheduling of goroutines. It was written right after the mechanism, not before.
+It passed 100,000 seeds in 28 minutes on four cores, with 2.7 million confirmed writes. In 10,574 the visit was refused at the end, which the model permits only after a fault
+that may have destroyed all copies. After the last two fixes below it passed 8,000 again. CI runs 100.
+
+Eight builds with one check removed were run against it. Five failed within 80 seeds. Three passed 1,500:
+
+- An owner votes at once. A fault that moves the majority was added, and seed 56 then failed.
+- A stale acknowledgment counts, or a login reads an uncommitted record. Each got a directed test that fails on that build.
+
+Wrong guesses:
+
+- The first failures of the model were its own: it waited for repairs of destroyed blobs until the visit had expired.
+- A connection that had not logged in kept a visit with a slot, but let a log expire. An existing lab test found that.
+- The owners of a new deployment that started one by one waited for one that had never started.
+
+`TestVisitsMatchTheirModel` does the same on a lab, with terminals, signal keys, SFTP and uploads. It passed 6 seeds, of about a minute each.
+`TestVisitsOfTheReleaseKeepTheirFiles` upgrades a lab of 8d213c5 with 26 visits. It needs that binary, so CI does not run it.
