@@ -68,7 +68,7 @@ func Start(ctx context.Context, options Options) (*Lab, error) {
 }
 
 func prepareLaunch(ctx context.Context, directory string, hostIndex int) (launchRequest, error) {
-	request := launchRequest{HostIndex: hostIndex}
+	request := launchRequest{HostIndex: hostIndex, PIDLimit: readPIDLimit()}
 	plan, err := loadTopology(directory)
 	switch {
 	case err != nil:

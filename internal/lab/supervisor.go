@@ -46,6 +46,7 @@ type launchRequest struct {
 	HostIndex     int          `json:"host_index"`
 	HostAddresses []netip.Addr `json:"host_addresses"`
 	Rejoin        bool         `json:"rejoin"`
+	PIDLimit      int          `json:"pid_limit"`
 }
 
 // supervisor owns the namespaces and processes of one host's part of a lab.
@@ -122,6 +123,9 @@ func (s *supervisor) startLab(ctx context.Context, request launchRequest) (err e
 	s.peerClient = rpc.NewClient(s.credentials.ClientConfig(pki.RoleOperator))
 	if s.table, err = newProcessTable(s.directory); err != nil {
 		return err
+	}
+	if err := inheritPIDLimit(request.PIDLimit); err != nil {
+		slog.Warn("decoy hosts may use up the machine's process ids", "error", err)
 	}
 	if err := s.setUpNetwork(request.HostAddresses); err != nil {
 		return err

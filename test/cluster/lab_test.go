@@ -87,6 +87,9 @@ func TestLabCommands(t *testing.T) {
 				if greeting, err := os.ReadFile(filepath.Join(u.directory, "greeting")); !strings.HasPrefix(string(greeting), "220 ") {
 					t.Errorf("the working directory has the greeting %q, %v", greeting, err)
 				}
+				pidLimit, err := os.ReadFile("/proc/sys/kernel/pid_max")
+				testenv.RequireNoError(t, err)
+				u.runCommand(0, string(pidLimit), "lab", "exec", "attacker", "--", "cat", "/proc/sys/kernel/pid_max")
 				u.runCommand(1, `unknown namespace "host"`, "lab", "exec", "host", "--", "true")
 				u.runCommand(0, `"state":"up"`, "status", "--dir", "lab", "--json")
 				u.runCommand(0, "is valid", "config", "check", "--dir", "lab")
