@@ -16,12 +16,16 @@ import (
 type recordingConn struct {
 	protocol.Conn
 	deltas []protocol.Message
+	// lastRefusal is the zero value until the decoy has refused an input.
+	lastRefusal protocol.Message
 }
 
 func (c *recordingConn) Read() (protocol.Message, error) {
 	output, err := c.Conn.Read()
 	if output.Kind == protocol.KindDelta {
 		c.deltas = append(c.deltas, output)
+	} else if output.IsRefusal() {
+		c.lastRefusal = output
 	}
 	return output, err
 }

@@ -52,14 +52,16 @@ func (q *quota) reserve(size int) bool {
 	return true
 }
 
+func differsInReplay(data text.Text) bool { return data.DependsOnTime() || data.HasField(text.Random) }
+
 // Summary is what sha256sum and wc need to know about a stream.
 type Summary struct {
 	Digest    hash.Hash
 	Size      int64
 	LineCount int64
 
-	checksum                 uint32
-	hasFields, dependsOnTime bool
+	checksum                   uint32
+	hasFields, differsInReplay bool
 }
 
 // NewSummary returns the summary of an empty stream.
@@ -69,7 +71,7 @@ func NewSummary() *Summary { return &Summary{Digest: sha256.New()} }
 func (s *Summary) Append(data text.Text) {
 	s.Digest.Write(data.GetBytes())
 	s.Size, s.checksum = s.Size+int64(data.Len()), statedelta.UpdateChecksum(s.checksum, data.GetBytes())
-	s.hasFields, s.dependsOnTime = s.hasFields || len(data.Fields) > 0, s.dependsOnTime || data.DependsOnTime()
+	s.hasFields, s.differsInReplay = s.hasFields || len(data.Fields) > 0, s.differsInReplay || differsInReplay(data)
 	s.LineCount += int64(strings.Count(data.Data, "\n"))
 }
 
@@ -103,7 +105,7 @@ type content struct {
 }
 
 func (c *content) differsInReplay() bool {
-	return c.isInexact || slices.ContainsFunc(c.chunks, func(stored chunk) bool { return stored.DependsOnTime() || stored.HasField(text.Random) })
+	return c.isInexact || slices.ContainsFunc(c.chunks, func(stored chunk) bool { return differsInReplay(stored.Text) })
 }
 
 func (c *content) getStoredSize() int64 {

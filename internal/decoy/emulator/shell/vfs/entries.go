@@ -201,12 +201,13 @@ func (f *FileSystem) Rename(start *Node, oldPath, newPath text.Text) error {
 	switch err := cmp.Or(f.checkUnlink(source.node), f.CheckAccess(target.directory, Write)); {
 	case err != nil:
 		return err
-	case target.node == nil:
-	case source.node.IsDirectory() && !target.node.IsDirectory():
-		return syscall.ENOTDIR
-	case !source.node.IsDirectory() && target.node.IsDirectory():
-		return syscall.EISDIR
-	default:
+	case target.node != nil && source.node.IsDirectory() && !target.node.IsDirectory():
+		return cmp.Or[error](f.checkUnlink(target.node), syscall.ENOTDIR)
+	case target.node != nil && !source.node.IsDirectory() && target.node.IsDirectory():
+		return cmp.Or[error](f.checkUnlink(target.node), syscall.EISDIR)
+	case source.node.IsDirectory() && source.directory != target.directory && f.CheckAccess(source.node, Write) != nil:
+		return syscall.EACCES // Its entry ".." would change.
+	case target.node != nil:
 		if err := f.checkRemove(target.node); err != nil {
 			return err
 		}

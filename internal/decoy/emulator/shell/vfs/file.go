@@ -163,8 +163,8 @@ func (f *File) appendData(data text.Text) {
 		f.Node.content.appendData(&f.fileSystem.quota, f.Node.Size, data)
 	}
 	f.setSize(f.Node.Size + int64(data.Len()))
-	// A replay would store a later time, and a follower takes only inline content.
-	if summary := f.Node.content.summary; !f.Node.isRemoved && !f.Node.isInline() && (data.DependsOnTime() || summary != nil && summary.dependsOnTime) {
+	// A replay would store another time or $RANDOM, and a follower takes only inline content.
+	if summary := f.Node.content.summary; !f.Node.isRemoved && !f.Node.isInline() && (differsInReplay(data) || summary != nil && summary.differsInReplay) {
 		f.fileSystem.environment.MarkUnsupported()
 	}
 }
