@@ -26,8 +26,8 @@ func (m *Machine) extendRiskyCommand(input protocol.Message, isRisky bool) bool 
 
 // observeTerminalOutput is given each delivered output.
 func (m *Machine) observeTerminalOutput(x *exchange, output protocol.Message) {
-	if change := protocol.GetHistoryChange(output); change.IsReset && change.Text != "" && len(m.savedHistories) < channelLimit && m.savedHistories[x.channel] == "" {
-		m.savedHistories[x.channel] = change.Text
+	if history := protocol.GetSavedHistory(output); history != "" && len(m.savedHistories) < channelLimit && m.savedHistories[x.channel] == "" {
+		m.savedHistories[x.channel] = history
 	}
 	if len(output.Data) > 0 {
 		x.isContinued = bytes.HasSuffix(output.Data, []byte(continuationPrompt))

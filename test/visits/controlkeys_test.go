@@ -68,23 +68,37 @@ func TestNextLoginHasTheWritesOfLinesWithControlKeys(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOfAHandoffAfterATabThatIsTypedAhead(t *testing.T) {
+func TestHandoffFollowsEditingKeysThatWereTypedAhead(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, lab.Options{AgentCount: 1, ProxyCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}})
 	v := c.newVisitor(t, "ssh")
 	v.drainFullMachine()
-	connection := v.openMultiplexer()
-	terminal := connection.openChannel("")
-	terminal.exchangeText("sleep 3\r", "\x1b[?2004l")
-	terminal.exchangeText("\techo $((6*7))\r", "42\r\n")
-	terminal.exchangeText("", "~# ")
+	connections := map[string]*multiplexer{}
+	for name, keys := range map[string]string{
+		"Tab":    "\techo $((6*7))\r",
+		"loop":   "for i in 7; do\r\techo $((6*i))\rdone\r",
+		"recall": "\x1b[A\x1b[A\r",
+	} {
+		connections[name] = v.withSource(len(connections)).openMultiplexer()
+		terminal := connections[name].openChannel("")
+		terminal.exchangeText("HISTCONTROL=ignoredups; echo $((6*7))\r", "42\r\n")
+		terminal.exchangeText("", "~# ")
+		terminal.exchangeText("sleep 2\r", "\x1b[?2004l")
+		terminal.exchangeText(keys, "42\r\n")
+		terminal.exchangeText("", "~# ")
+		// A slot would complete this word, so it must still be sent the emulator's line.
+		terminal.exchangeText("echo /etc/pass\t\r", "/etc/pass\r\n\x1b[?2004h")
+		terminal.exchangeText("", "~# ")
+	}
 	c.RunCLI(t, "drain", "full-1", "--undo")
 	sourceIndex := 1000
 	testenv.WaitUntil(t, "a slot is available", func() bool {
 		sourceIndex++
 		return v.withSource(sourceIndex).runOnce(trigger) == triggerReply
 	})
-	if reply := connection.runCommand(trigger); reply == triggerReply {
-		t.Errorf("the reply is %q, expected retype-3 to prevent the handoff", reply)
+	for name, connection := range connections {
+		if reply := connection.runCommand(trigger); reply != triggerReply {
+			t.Errorf("%s: the reply is %q, expected %q", name, reply, triggerReply)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"io"
 	"strconv"
+	"strings"
 	"testing"
 
 	"golang.org/x/crypto/ssh"
@@ -132,8 +133,35 @@ func TestNextLoginHasTheWriteOfALineFromSavedHistory(t *testing.T) {
 	v.runTerminalLogin("\x04", "\x1b[200~echo 'a\tb'\x1b[201~")
 	connection = v.openMultiplexer()
 	connection.typeLines("\x04", "id")
-	connection.typeLines("\x04", upKey+" > /tmp/notes")
+	connection.typeLines("\x04", upKey+upKey+" > /tmp/notes")
 	expectEqual(t, connection.runCommand("cat /tmp/notes"), "a\tb")
 	connection.client.Close()
 	v.expectOnce("cat /tmp/notes", "a\tb")
+}
+
+func TestHandoffFollowsARecallFromARemovedHistoryFile(t *testing.T) {
+	t.Parallel()
+	v := startHistoryLab(t, lab.Options{})
+	v.runTerminalLogin("exit\r", "HISTSIZE=100", "for i in 1", "do echo $i", "done")
+	connection := v.openMultiplexer()
+	expectEqual(t, connection.runCommand("cat .bash_history; rm .bash_history"), "HISTSIZE=100\nfor i in 1; do echo $i; done\nexit")
+	connection.typeLines("exit\r", upKey+"echo new > /tmp/notes")
+	expectEqual(t, strconv.Itoa(v.countCommits("handoff")), "0")
+	expectEqual(t, connection.runCommand(trigger), triggerReply)
+	expectEqual(t, connection.runCommand("cat /tmp/notes .bash_history"), "new\necho new > /tmp/notes\nexit")
+}
+
+func TestLogHasTheLineThatASlotRan(t *testing.T) {
+	t.Parallel()
+	v := startHistoryLab(t, lab.Options{})
+	connection := v.openMultiplexer()
+	connection.typeLines("exit\r", "echo from-file")
+	expectEqual(t, connection.runCommand(trigger), triggerReply)
+	longLine := "echo " + strings.Repeat("long ", 50) + "end"
+	connection.typeLines("", upKey+upKey+" again", "HISTCONTROL=ignoreboth", longLine, "echo second", "echo second", upKey+upKey, "echo /etc/os-rel\t", "echo last")
+	_, transcript := v.waitForTranscript("> echo last")
+	const prefix = "the shell ran that line as: "
+	expectCounts(t, transcript, map[string]int{prefix + "echo from-file again": 1, prefix + longLine: 1, prefix + "echo /etc/os-release": 1, prefix: 3})
+	commands := string(v.RunCLI(t, "sessions", "top", "command"))
+	expectCounts(t, commands, map[string]int{"echo from-file again": 1, "echo /etc/os-rel": 1, "echo /etc/os-release": 1})
 }

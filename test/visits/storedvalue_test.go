@@ -91,3 +91,24 @@ func TestStoredTimeSurvivesAHandoffToARealServer(t *testing.T) {
 	expectEqual(t, connection.runCommand(trigger+"; cat /tmp/f"), triggerReply+"\n"+expected)
 	v.expectOnce("cat /tmp/f", expected)
 }
+
+func TestBranchOnTheTimeWithoutASlotKeepsTheWrites(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}})
+	v := c.newVisitor(t, "ssh")
+	v.drainFullMachine()
+	connection := v.openMultiplexer()
+	shown := connection.runCommand("echo content > /tmp/f; case $(date +%s) in *[02468]) echo even > /tmp/even;; *) echo odd > /tmp/odd;; esac; cat /tmp/[eo]*")
+	refused := connection.runCommand("for i in 1 2; do echo $i >> /tmp/f; echo shown; sleep 0.01; perl -e 1; done")
+	expectContains(t, refused, "fork: Resource temporarily unavailable")
+	connection.client.Close()
+	c.RunCLI(t, "drain", "full-1", "--undo")
+	sourceIndex := 1000
+	testenv.WaitUntil(t, "a slot is available", func() bool {
+		sourceIndex++
+		return v.withSource(sourceIndex).runOnce(trigger) == triggerReply
+	})
+	returning := v.openMultiplexer()
+	expectEqual(t, returning.runCommand(trigger), triggerReply)
+	expectEqual(t, returning.runCommand("cat /tmp/f /tmp/[eo]*"), "content\n1\n"+shown)
+}

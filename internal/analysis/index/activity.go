@@ -10,6 +10,7 @@ import (
 	"decoysplice/internal/analysis/upload"
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 )
 
@@ -96,7 +97,7 @@ func decodeActivity(entry record.Record) (Activity, bool) {
 	if entry.Type == record.Input {
 		input, err := entry.DecodeMessage()
 		activity.Command = input.Command
-		return activity, err == nil && input.Command != ""
+		return activity, err == nil && input.Command != "" && !protocol.HasGuessedCommand(input)
 	}
 	if name, _ := entry.SplitEvent(); name == (event.FileData{}).EventName() || name == (event.Message{}).EventName() {
 		return activity, false

@@ -209,8 +209,10 @@ func (t *timeline) addEvent(entry record.Record) {
 	case event.Secret:
 		t.isEncrypted = true
 	case event.Command:
-		if t.isEncrypted {
+		if t.isEncrypted && details.Guess == "" {
 			item = newItem(entry.Time, dissect.KindInput, details.Text)
+		} else if details.Guess == event.GuessCorrected {
+			item = newItem(entry.Time, dissect.KindData, "the shell ran that line as: "+details.Text)
 		}
 	case event.Close:
 		t.addUnfinishedInput()

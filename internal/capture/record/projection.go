@@ -38,7 +38,7 @@ func (p Projection) appendRecord(batch Batch, entry Record) Batch {
 	switch {
 	case p == ProjectActivity && entry.Type == Input:
 		message, err := entry.DecodeMessage()
-		if err != nil || message.Command == "" {
+		if err != nil || message.Command == "" || protocol.HasGuessedCommand(message) {
 			return batch
 		}
 		message.Data, message.Fields = nil, nil

@@ -45,10 +45,6 @@ type connection struct {
 	hasMoved atomic.Bool
 	// keepsSlot makes the end of the session suspend its leases of full machines.
 	keepsSlot atomic.Bool
-	// hasFullOutput is set if a full machine was the primary at the last delivered output.
-	hasFullOutput atomic.Bool
-	// savedHistory is what the emulator's latest terminal can recall from its start.
-	savedHistory atomic.Pointer[string]
 	// relay is set once the handshake is over.
 	relay atomic.Pointer[relay]
 }

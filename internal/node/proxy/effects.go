@@ -79,7 +79,6 @@ func (e *effects) Send(id session.LegID, input protocol.Message) {
 func (e *effects) Deliver(output protocol.Message) {
 	failpoint.Trace("effects", e.server.node.Name, e, "deliver")
 	e.recordWrittenFiles(&output)
-	e.observeOutput(output, e.machine.GetTier())
 	e.socket.appendOutput(output)
 	(*relay)(e).enqueueLocked(&e.outbox, output)
 }

@@ -117,10 +117,22 @@ const (
 // Splice records the start of a packet splice. Later messages are unparsed.
 type Splice struct{}
 
-// Command is the Command of an input that the agent parsed after a Splice.
+// Command is the Command of an input that the agent parsed after a Splice, or the
+// line that a shell has run for an input with protocol.HasGuessedCommand.
 type Command struct {
 	Text string `json:"text"`
+	// Guess is empty after a Splice.
+	Guess GuessOutcome `json:"guess,omitempty"`
 }
+
+// GuessOutcome says whether a Command equals the text of its input.
+type GuessOutcome string
+
+// Values of GuessOutcome.
+const (
+	GuessKept      GuessOutcome = "kept"
+	GuessCorrected GuessOutcome = "corrected"
+)
 
 // Plaintext holds bytes that the attacker sent inside TLS and that are in no
 // input, such as a login or an unfinished line.

@@ -87,9 +87,11 @@ func (e *LineEditor) Feed(key byte) (line string, submitted bool) {
 	return "", false
 }
 
-// LoadHistory makes the lines of a history file recallable.
+// LoadHistory makes the lines of a history file recallable, before those that have been submitted.
 func (e *LineEditor) LoadHistory(content string) {
-	for line := range strings.SplitSeq(content, "\n") {
+	lines := append(strings.Split(content, "\n"), e.History...)
+	e.History, e.HistorySize, e.HistoryDepth = nil, 0, 0
+	for _, line := range lines {
 		e.appendHistory(line)
 	}
 }

@@ -22,8 +22,6 @@ type connectionState struct {
 	HasNoMoreSessions bool
 	IsRoot            bool
 	IsAddedUser       bool
-	// HasAppendedHistory is set once a login shell that has received keys has ended.
-	HasAppendedHistory bool
 	// Listeners holds the results of formatListenerName that were acknowledged.
 	Listeners []string
 	// Channels is ordered by LocalID.
@@ -86,6 +84,12 @@ func (c *serverConn) Close() error {
 	err := c.conn.Close()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	for _, channel := range c.Channels {
+		if !c.isFrozen { // No echo can follow.
+			channel.Stdin.Line.Screen.IsUnknown = true
+			c.finishLine(&channel.Stdin)
+		}
+	}
 	c.setError(net.ErrClosed)
 	return err
 }

@@ -6,6 +6,7 @@ import (
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/ssh/sshtest"
 	"decoysplice/internal/protocol/ssh/wire"
@@ -34,61 +35,48 @@ func TestRecalledCommandFollowsTheAccount(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOfARecallWithOtherHistorySettings(t *testing.T) {
-	if readLastCommand(t, sshtest.User, "HISTCONTROL=ignoreboth\r"+repeatedRecallKeys) == "first" {
-		t.Error("the command is the one that bash runs now; delete the known issue")
-	}
-}
-
-type historyHost struct {
-	protocol.Host
-	isFull bool
-}
-
-func (*historyHost) GetSavedHistory() string { return "saved\n" }
-func (h *historyHost) IsOnFullMachine() bool { return h.isFull }
-
-// recallSavedLine returns the command of Up and Enter. A full machine serves the keys from handoffIndex on.
-func recallSavedLine(t *testing.T, hasEarlierTerminal bool, handoffIndex int) (command string) {
+// recallLine presses Up and Enter together at prompt, and returns the input of Enter and the commands that echo records.
+func recallLine(t *testing.T, prompt protocol.Message, echo string) (submit protocol.Message, commands []event.Command) {
 	s := startSession(t)
-	host := &historyHost{Host: s.host}
-	s.server.host = host
-	typeKeys := func(id int, keys string) (input protocol.Message) {
-		s.sendPackets(encode(wire.ChannelData, id, keys))
-		for input.Kind != shell.KindData {
-			input = s.readInput()
-		}
-		return input
+	s.sendPackets(encodeOpen(0, 0), encodeRequest(0, "pty-req", "xterm", 20, 24, 0, 0, ""), encodeRequest(0, "shell"))
+	prompt.Channel = s.readInput().Channel
+	testenv.RequireNoError(t, s.server.Write(prompt))
+	s.sendPackets(encode(wire.ChannelData, 0, "\x1b[A\r"))
+	for !submit.Has(protocol.Submit) {
+		submit = s.readInput()
 	}
-	openTerminal := func(id int) {
-		s.sendPackets(encodeOpen(id, 0), encodeRequest(id, "pty-req", "xterm", 80, 24, 0, 0, ""), encodeRequest(id, "shell"))
+	for _, character := range []byte(echo) {
+		testenv.RequireNoError(t, s.server.Write(protocol.Message{Channel: prompt.Channel, Kind: shell.KindData, Data: []byte{character}}))
 	}
-	id := 0
-	if hasEarlierTerminal {
-		openTerminal(id)
-		testenv.RequireNoError(t, s.server.Write(protocol.Message{Kind: shell.KindClose, Channel: typeKeys(id, "\r").Channel}))
-		id++
-	}
-	openTerminal(id)
-	for index, keys := range []string{"\x1b[A", "\r"} {
-		host.isFull = index >= handoffIndex
-		command = typeKeys(id, keys).Command
-	}
-	return command
+	s.server.Close()
+	return submit, sshtest.ListEvents[event.Command](s.host)
 }
 
-func TestSavedLineIsNoCommandIfBashHasReadANewerFile(t *testing.T) {
-	for hasEarlierTerminal, commands := range map[bool][]string{false: {"", "saved", "saved"}, true: {"", "", "saved"}} {
-		for handoffIndex, expected := range commands {
-			if command := recallSavedLine(t, hasEarlierTerminal, handoffIndex); command != expected {
-				t.Errorf("hasEarlierTerminal %t, handoffIndex %d: the command is %q, expected %q", hasEarlierTerminal, handoffIndex, command, expected)
-			}
+func TestRecalledLineIsReadFromItsEcho(t *testing.T) {
+	const marked, accepted = "\x1b[?2004h\x1b]0;title\a\x1b[01;32ma@b\x1b[00m# ", "\r\n\x1b[?2004l\routput\r\n"
+	for name, test := range map[string]struct{ prompt, echo, expected string }{
+		"equal":         {marked, "saved" + accepted, "saved"},
+		"other line":    {marked, "id" + accepted, "id"},
+		"replaced line": {marked, "cat /etc/passwd \r\x1b[A\x1b[C\x1b[C\x1b[C\x1b[C\x1b[Cid\x1b[K" + accepted, "id"},
+		"edited line":   {marked, "echo abc\b\b\b\x1b[1P\x1b[2@xy" + accepted, "echo xybc"},
+		"two rows":      {marked, "cat /etc/passwd \r/etc/group" + accepted, "cat /etc/passwd/etc/group"},
+		"dumb terminal": {"a@b# ", "pwd\b\b\bid \b\r\noutput\r\n", "id"},
+		"scrolled line": {"a@b# ", "\r<sswd /etc/group\r\n", "saved"},
+		"notice":        {marked, "id\r\n[1] Done\r\n" + accepted, "saved"},
+		"no echo":       {marked, "", "saved"},
+	} {
+		prompt := protocol.Message{Kind: shell.KindData, Flags: protocol.End, Data: []byte("motd\r\n" + test.prompt)}
+		protocol.SetSavedHistory(&prompt, "older\nsaved\n")
+		submit, commands := recallLine(t, prompt, test.echo)
+		expected := event.Command{Text: test.expected, Guess: event.GuessCorrected}
+		if test.expected == "saved" {
+			expected.Guess = event.GuessKept
 		}
-	}
-}
-
-func TestKnownIssueOfARecallThatIsSubmittedBeforeItsHandoff(t *testing.T) {
-	if recallSavedLine(t, true, 2) != "saved" {
-		t.Error("the command is no longer the emulator's line; delete the known issue histfile-5")
+		if len(commands) != 1 || commands[0] != expected {
+			t.Errorf("%s: the commands are %+v, expected %+v", name, commands, expected)
+		}
+		if submit.Command != "saved" || !protocol.HasGuessedCommand(submit) {
+			t.Errorf("%s: the input is %+v, expected the guess \"saved\" for the rules", name, submit)
+		}
 	}
 }

@@ -43,8 +43,7 @@ type stdinState struct {
 	Editor      shell.LineEditor
 	Framer      shell.SFTPFramer
 	Tracker     shell.SFTPTracker
-	// HasOutdatedHistory is set while Editor has saved lines that only an emulator still recalls.
-	HasOutdatedHistory bool
+	Line        lineState
 }
 
 // queueInput passes input to Read, unless the decoy has no such channel.
@@ -132,14 +131,16 @@ func (c *serverConn) submitLine(channel *channel) {
 
 func (c *serverConn) splitKeys(channel *channel, data []byte, flags protocol.Flags) (rest []byte) {
 	channel.Stdin.Editor.IgnoresBoth = c.IsAddedUser
-	c.updateSavedHistory(&channel.Stdin)
 	for index, key := range data {
 		if index > 0 && (key == '\r' || key == '\n' || channel.Stdin.Editor.IsSlowKey(key)) {
 			data, rest = data[:index], data[index:]
 			break
 		}
+		channel.Stdin.Line.observeKey(key)
 		if line, isSubmitted := channel.Stdin.Editor.Feed(key); isSubmitted {
-			c.queueData(channel, flags|protocol.Submit, []byte{key}, line)
+			input := protocol.Message{Kind: shell.KindData, Flags: flags | protocol.Submit | protocol.Stream, Data: []byte{key}, Command: line}
+			channel.Stdin.Line.observeSubmit(&input)
+			c.queueInput(channel, input)
 			return data[1:]
 		}
 	}

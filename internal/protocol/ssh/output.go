@@ -34,6 +34,9 @@ func (c *serverConn) Write(messages ...protocol.Message) error {
 			channel.Stdin.Tracker.ObserveReply(message.Data)
 			c.releaseWindow(channel, 0)
 		}
+		if channel.Mode == modeInteractive && !channel.IsEnded {
+			c.observeTerminalOutput(channel, message)
+		}
 		c.sendOutput(channel, message)
 	}
 	c.removeClosedChannels()
@@ -88,7 +91,6 @@ func (c *serverConn) HasBacklog(number uint32) bool {
 // sendOutput sends message, or appends to the backlog what cannot be sent yet.
 func (c *serverConn) sendOutput(channel *channel, message protocol.Message) {
 	if message.Kind == shell.KindClose {
-		c.HasAppendedHistory = c.HasAppendedHistory || channel.Mode == modeInteractive && len(channel.Stdin.Editor.History) > 0
 		// The client may never answer the close, so the large buffers are released now.
 		channel.IsEnded, channel.Stdin, channel.Setup.Environment = true, stdinState{}, nil
 	}

@@ -30,7 +30,7 @@ type sessionPlan struct {
 }
 
 const (
-	prepareDirectory = "mkdir -p /tmp/w/d; chmod 777 /tmp/w; echo root:x:1 >> /tmp/w/a"
+	prepareDirectory = "mkdir -p /tmp/w/d; chmod 777 /tmp/w; test -e /tmp/w/a || echo root:x:1 > /tmp/w/a"
 	enterDirectory   = "cd /tmp/w; "
 )
 
@@ -107,7 +107,7 @@ func generateTerminalStep(random *rand.Rand) step {
 	if random.IntN(6) > 0 {
 		return step{line, func(l *login) probe.Reply { return l.TypeLine(line) }}
 	}
-	line = fmt.Sprintf("cd %s; cat >> typed; cd /tmp; echo late > late", chooseOne(random, "/tmp/w", "~", "/dev/shm"))
+	line = fmt.Sprintf("cd %s; cat >> typed$UID; cd /tmp; echo late > late", chooseOne(random, "/tmp/w", "~", "/dev/shm"))
 	return step{line + " ^C", func(l *login) probe.Reply {
 		l.SendKeys(line)
 		l.SendEnter(line)

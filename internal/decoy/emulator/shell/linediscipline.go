@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"strings"
 	"unicode/utf8"
+
+	"decoysplice/internal/protocol/shell"
 )
 
 // Opcodes of terminal modes (RFC 4254, section 8, and RFC 8160).
@@ -26,6 +28,9 @@ func (t *terminal) insertCanonicalKey(key byte) (echo string) {
 	const lineSizeLimit = 4095
 	if len(t.partialLine) < lineSizeLimit {
 		t.partialLine = append(t.partialLine, key)
+	}
+	if shell.IsControlKey(rune(key)) && key != '\t' { // ECHOCTL
+		return string([]byte{'^', key ^ 0x40})
 	}
 	return string([]byte{key})
 }

@@ -52,8 +52,12 @@ func (t *terminal) reportEncoding(echo string) {
 	}
 }
 
-// reportEditedLine follows the echo of the Enter key or Ctrl-C that ends a line.
+// reportEditedLine follows the echo of the Enter key or Ctrl-C that ends a line. It omits a line
+// that was edited ahead of its prompt: the line discipline would echo any other keys, so a slot must get the same ones.
 func (t *terminal) reportEditedLine() {
+	if t.typedAheadOffset > t.report.StartOffset && t.typedAheadOffset <= t.report.EndOffset {
+		return
+	}
 	if echo := t.channel.findLastOutput(); echo != nil && echo.Has(protocol.Opaque) && (t.report.hasControlKey && t.report.isApproximate || t.report.hasMetaKey) {
 		protocol.SetEditedLine(echo, t.report.EditedLine)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"decoysplice/internal/decoy/emulator/shell/bash"
 	"decoysplice/internal/decoy/emulator/shell/kernel"
@@ -39,6 +40,8 @@ type terminal struct {
 	keyCount     int64
 	chunkOffsets []int64
 	report       lineReport
+	// typedAheadOffset is keyCount after the last editing or non-ASCII key that the line discipline has echoed.
+	typedAheadOffset int64
 }
 
 func newTerminal(c *channel) *terminal {
@@ -88,7 +91,7 @@ func (t *terminal) Write(p *kernel.Process, data text.Text) error {
 
 // loadHistory implements bash.HistoryLoader.
 func (t *terminal) loadHistory(content string, isKnown bool) {
-	t.savedHistory = protocol.TrimHistory(content, protocol.SavedHistorySizeLimit)
+	t.savedHistory = protocol.TrimHistory(content)
 	t.editor.LoadHistory(t.savedHistory, isKnown && len(t.savedHistory) == len(content))
 }
 
@@ -99,8 +102,8 @@ func (t *terminal) readLine(prompt text.Text) (string, error) {
 	t.editor.HasUnknownHistory = t.editor.HasUnknownHistory || p.HasHistorySettings || prompt.Data == bash.ContinuationPrompt // bash joins the lines
 	c.writeStream(p, shell.KindData, 0, t.editor.Start(prompt))
 	c.endExchange()
-	if prompt := c.findLastOutput(); prompt != nil && t.savedHistory != "" {
-		protocol.AddHistoryChange(prompt, protocol.HistoryChange{IsReset: true, Text: t.savedHistory})
+	if prompt := c.findLastOutput(); prompt != nil {
+		protocol.SetSavedHistory(prompt, t.savedHistory)
 	}
 	t.savedHistory = ""
 	t.isEditing = true
@@ -150,7 +153,9 @@ func (t *terminal) receiveKeys(keys string) {
 	}
 	var echo strings.Builder
 	for _, key := range []byte(keys) {
-		t.keyCount++
+		if t.keyCount++; key > unicode.MaxASCII || shell.IsControlKey(rune(key)) && strings.IndexByte("\r\n\x03\x04", key) < 0 {
+			t.typedAheadOffset = t.keyCount
+		}
 		echo.WriteString(t.applyCanonicalKey(key))
 	}
 	t.channel.queueStream(shell.KindData, protocol.Opaque, text.New(echo.String()))

@@ -135,12 +135,11 @@ func (c *invocation) copyFile(t transfer) {
 
 func runMv(c *invocation) {
 	c.visitTransfers(func(sourcePath, targetPath text.Text) {
-		t, ok := c.prepareTransfer(sourcePath, targetPath, true)
-		if !ok {
-			return
+		if target, err := c.Stat(targetPath.Data); err == nil {
+			c.rejectConfirmation(target) // mv asks before it compares the types.
 		}
-		if t.target != nil {
-			c.rejectConfirmation(t.target)
+		if _, ok := c.prepareTransfer(sourcePath, targetPath, true); !ok {
+			return
 		}
 		if err := c.FileSystem.Rename(c.Directory, sourcePath, targetPath); errors.Is(err, syscall.EINVAL) {
 			c.fail(1, "cannot move %s to a subdirectory of itself, %s", c.quoteName(sourcePath), c.quoteName(targetPath))
