@@ -10,6 +10,7 @@ import (
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/decoy/emulator/shell/probe"
 	"decoysplice/internal/decoy/emulator/shell/profile"
+	"decoysplice/internal/decoy/emulator/shell/sftpserver"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 )
@@ -223,4 +224,33 @@ func TestHangUpLetsACommandFinish(t *testing.T) {
 	first.Start(shell.KindExec, "cat > /tmp/f; sleep 0.02; echo 2 >> /tmp/f; echo closed; echo 3 >> /tmp/f")
 	first.SendStdin("1\n")
 	openEmulatorLogin(t, "root", first.hangUp()...).expectOutput("cat /tmp/f", "1\n2\n")
+}
+
+// A slot would end each of these commands with other files than the emulator could report.
+func TestChangesThatASlotMakesDifferentlyAreRefused(t *testing.T) {
+	for command, user := range map[string]string{
+		"{ chmod 4755 small; echo x; } >> small": "root", "echo $RANDOM >> large": "root", "date >> large": "root",
+		"touch ~/small; mv ~/small owned": "admin", // mv asks before it fails to replace another user's directory.
+	} {
+		first := openEmulatorLogin(t, "root")
+		uploadFile(first.Client, "/tmp/large", 3)
+		first.expectOutput("cd /tmp; mkdir owned/ w; mv w owned/small; touch small; chmod 777 owned", "")
+		second := openEmulatorLogin(t, user, first.hangUp()...)
+		second.StartTerminal("dumb", 200)
+		if !slices.ContainsFunc(second.TypeLine("cd /tmp; "+command), protocol.Message.IsRefusal) {
+			t.Errorf("%q is supported, expected a refusal", command)
+		}
+	}
+}
+
+func TestMoveOfAnUnwritableDirectoryMatchesSandbox(t *testing.T) {
+	pair := openPair(t, "admin")
+	pair.expectExact(runCommand("cd /tmp; mkdir d e; chmod 555 d"))
+	for _, client := range []*probe.Client{pair.cheap, pair.full} {
+		client.StartSFTP()
+		client.RequestSFTP([]byte(sftpserver.InitRequest))
+	}
+	for _, target := range []string{"/tmp/e/d", "/tmp/renamed"} {
+		pair.expectExact(target, func(c *probe.Client) probe.Reply { return c.RequestSFTP(encodeRequest(sftpRename, "/tmp/d", target)) })
+	}
 }

@@ -62,14 +62,14 @@ func TestAccessTimesOfFilesSurviveAReplay(t *testing.T) {
 			conn.Conn, err = open(binding)
 			return conn, err
 		}, binding)
-		for _, command := range []string{"echo text > /tmp/file", "cat /tmp/file /etc/debian_version /etc/passwd"} {
+		for _, command := range []string{"echo text > /tmp/file", "cat /tmp/file /etc/debian_version /etc/passwd", "ls /opt /srv /usr /var /home /root /etc /tmp / /dev/shm /var/tmp /run"} {
 			conn.originalTime += time.Minute
 			client.RunCommand(command)
 		}
 		conn.originalTime = 0
 		client.StartSFTP()
 		client.RequestSFTP([]byte("\x00\x00\x00\x05\x01\x00\x00\x00\x03")) // SSH_FXP_INIT
-		for _, path := range []string{"/tmp/file", "/etc/debian_version", "/etc/passwd", "/root/.bashrc"} {
+		for _, path := range []string{"/tmp/file", "/etc/debian_version", "/etc/passwd", "/root/.bashrc", "/opt", "/srv", "/usr", "/var", "/home", "/root", "/etc", "/tmp", "/", "/dev/shm", "/var/tmp", "/run"} {
 			attributes := client.RequestSFTP(encodeRequest(sftpStat, path)).GetText(shell.KindSFTP)
 			results[index] += fmt.Sprintln(path, binary.BigEndian.Uint32([]byte(attributes[len(attributes)-8:]))/60)
 		}

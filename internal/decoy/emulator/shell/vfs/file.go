@@ -69,9 +69,7 @@ func (f *File) openExisting() error {
 	}
 	f.fileSystem.saveNode(node)
 	f.fileSystem.reportChange(node)
-	if node.Mode&(SetUID|SetGID) != 0 {
-		f.fileSystem.environment.MarkUnsupported() // a write clears the bits, depending on capabilities
-	}
+	f.refuseSetID()
 	if node.content == nil {
 		node.content, node.Size = &content{}, 0
 		modTime := node.ModTime
@@ -82,6 +80,13 @@ func (f *File) openExisting() error {
 		return f.Truncate(0)
 	}
 	return nil
+}
+
+// refuseSetID precedes a change of the content, which clears those bits depending on capabilities.
+func (f *File) refuseSetID() {
+	if f.Node.Mode&(SetUID|SetGID) != 0 {
+		f.fileSystem.environment.MarkUnsupported()
+	}
 }
 
 // ReadAt returns up to size bytes from offset, and nothing at the end of the
@@ -143,6 +148,7 @@ func (f *File) WriteAt(offset int64, data text.Text) error {
 			return err
 		}
 	}
+	f.refuseSetID()
 	f.fileSystem.saveNode(node)
 	f.fileSystem.environment.MarkPersistent()
 	f.fileSystem.markChanged(node)
@@ -192,6 +198,7 @@ func (f *File) Truncate(size int64) error {
 		f.fileSystem.environment.MarkUnsupported() // a real hole occupies no blocks
 		return syscall.ENOSPC
 	}
+	f.refuseSetID()
 	f.fileSystem.saveNode(node)
 	if size < node.Size && !node.isRemoved {
 		f.fileSystem.Record(statedelta.Operation{Kind: statedelta.Truncate, Path: node.GetPath().Data, Length: size})

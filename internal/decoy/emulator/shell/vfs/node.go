@@ -127,10 +127,11 @@ func (n *Node) listChildren() []*Node {
 }
 
 // recordAccess updates the access time as the relatime mount option does. A slot
-// keeps that of its image's regular files.
+// keeps that of its image's regular files, and of the directories that are only in its image.
 func (n *Node) recordAccess(now time.Time) {
 	isImageFile := n.recorded != nil && n.HasType(TypeRegular) && (n.HasRelativeTimes || n.ModTime.Equal(n.recorded.ModTime))
-	if !n.IsReadOnly && !isImageFile && !n.AccessTime.After(n.ModTime) {
+	isImageDirectory := n.recorded != nil && n.IsDirectory() && !n.IsOnTmpfs()
+	if !n.IsReadOnly && !isImageFile && !isImageDirectory && !n.AccessTime.After(n.ModTime) {
 		n.AccessTime = now
 	}
 }
