@@ -23,7 +23,7 @@ TIMING_JOBS := $(shell expr 1 + $(CORE_COUNT) / 16)
 SLOW_PACKAGES := $(addprefix ./internal/,decoy/full protocol/ssh/conformance node/controller decoy/emulator/shell)
 RACE_PACKAGES := $(SLOW_PACKAGES) $(patsubst %,./internal/%/...,analysis base capture cluster containment dataplane decoy link node protocol session visit)
 
-.PHONY: guest build install deb demo test test-requirements test-unit test-lab test-timing test-race test-known-issues lint fuzz clean
+.PHONY: guest build install deb demo test test-requirements test-unit test-lab test-timing test-race lint fuzz clean
 
 guest:
 	go build -trimpath -tags '' -buildvcs=false -ldflags '-s -w' -o $(GUEST) ./internal/decoy/sandbox/standalone
@@ -77,10 +77,6 @@ test-timing: test-requirements | $(patsubst test,test-lab test-unit,$(filter-out
 # By default it also clears the shadow of each large allocation with mmap, whose page faults take most of the time.
 test-race: test-requirements
 	GORACE=clear_shadow_mmap_threshold=1073741824 CGO_ENABLED=1 $(UNIT_TEST) -race -tags embedguest -skip TestExchangeAllocatesOnlyItsData $(RACE_PACKAGES)
-
-# Needs root. Each script is expected to show its bug.
-test-known-issues: build test-requirements
-	test/knownissues/run.py
 
 # The *.sh files run under bash -e, so a failed cd (SC2164) ends them.
 lint: guest

@@ -36,27 +36,20 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [spec-19](bugs/spec-19.md) | the overlay cannot rename a directory of the image |  |
 | [access-1](bugs/access-1.md) | erased controllers accept a revoked operator until a node polls |  |
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
-| [bounds-6](bugs/bounds-6.md) | the log names another command than the up arrow ran |  |
-| [clientside-3](bugs/clientside-3.md) | a terminal that ends on an emulator leaves no history file |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
-| [histfile-5](bugs/histfile-5.md) | a second terminal's Up logs a command that has not run |  |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
-| [journal-4](bugs/journal-4.md) | confirmed writes can fail to reach any slot |  |
 | [journal-7](bugs/journal-7.md) | a paused proxy's sessions stall for 30 s |  |
 | [journal-8](bugs/journal-8.md) | a hung server is not detected |  |
 | [journal-9](bugs/journal-9.md) | sessions stall for 30 s when a full host is paused or loses power |  |
 | [journal-18](bugs/journal-18.md) | a second silent capture machine prevents a takeover |  |
 | [journal-28](bugs/journal-28.md) | some state passes between visits |  |
 | [journal-32](bugs/journal-32.md) | a substring shows the machine's own name |  |
-| [journal-33](bugs/journal-33.md) | a handoff changes an access time |  |
 | [journal-46](bugs/journal-46.md) | undiagnosed timeouts at peak load |  |
 | [journal-61](bugs/journal-61.md) | some deployments were never tested |  |
 | [journal-62](bugs/journal-62.md) | evidence is old or partial |  |
 | [journal-63](bugs/journal-63.md) | `stat` shows a replay's change and birth times |  |
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
-| [retype-3](bugs/retype-3.md) | a typed-ahead Tab prevents the handoff |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
-| [signals-5](bugs/signals-5.md) | a line of a removed history file is recalled |  |
 
 ## No promise broken, or no fix possible
 
@@ -114,6 +107,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [bounds-3](bugs/bounds-3.md) | a damaged page without events discarded the whole spool |  |
 | [bounds-4](bugs/bounds-4.md) | damage to the freelist of an open spool stopped all later events |  |
 | [bounds-5](bugs/bounds-5.md) | without `read_only`, a source's second connection closes its first |  |
+| [bounds-6](bugs/bounds-6.md) | the log names another command than the up arrow ran |  |
 | [bounds-7](bugs/bounds-7.md) | a copytruncate after a crash repeated a Cowrie file's first page |  |
 | [cancel-failover](bugs/cancel-failover.md) | a PostgreSQL session that had canceled a statement could not fail over |  |
 | [capture-1](bugs/capture-1.md) | copies on a failed disk were never repaired |  |
@@ -156,6 +150,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [clients-19](bugs/clients-19.md) | the SMTP emulator accepts repeated parameters |  |
 | [clientside-1](bugs/clientside-1.md) | a failover changed now() inside a PostgreSQL transaction |  |
 | [clientside-2](bugs/clientside-2.md) | a slot ignored an account's login shell |  |
+| [clientside-3](bugs/clientside-3.md) | a terminal that ends on an emulator leaves no history file |  |
 | [clientside-4](bugs/clientside-4.md) | after an SFTP packet of an unknown type, an EOF never ended the channel |  |
 | [clientside-5](bugs/clientside-5.md) | the up arrow lost a confirmed write, and prevented every handoff |  |
 | [clientside-6](bugs/clientside-6.md) | `cd` and then `env` prevented every handoff |  |
@@ -246,6 +241,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [histfile-1](bugs/histfile-1.md) | Up across two equal saved lines prevented every handoff |  |
 | [histfile-3](bugs/histfile-3.md) | Up, Ctrl-U and Down prevented every handoff |  |
 | [histfile-4](bugs/histfile-4.md) | on a dumb terminal, Up from a long line to a short one prevented every handoff |  |
+| [histfile-5](bugs/histfile-5.md) | a second terminal's Up logs a command that has not run |  |
 | [histfile-6](bugs/histfile-6.md) | HISTFILESIZE truncated the history file only in the slot (also histfile-2) |  |
 | [histfile-7](bugs/histfile-7.md) | a saved line with a Tab changed a write while no slot was free |  |
 | [history2-1](bugs/history2-1.md) | a takeover resumes sessions that have already closed |  |
@@ -261,9 +257,11 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [index-version-4](bugs/index-version-4.md) | an upgrade left the index of version 4 behind |  |
 | [interrupts-1](bugs/interrupts-1.md) | a copy sent Ctrl-C before a slow command's `cd` |  |
 | [interrupts-2](bugs/interrupts-2.md) | a replay sends Ctrl-C too early, or misses a loop | interrupts-3 |
+| [journal-4](bugs/journal-4.md) | confirmed writes can fail to reach any slot |  |
 | [journal-26](bugs/journal-26.md) | kernel buffers exceed a slot's memory limit |  |
 | [journal-3](bugs/journal-3.md) | two acknowledged writes of a split visit raced |  |
 | [journal-5](bugs/journal-5.md) | a lost slot is replayed into other state |  |
+| [journal-33](bugs/journal-33.md) | a handoff changes an access time |  |
 | [journal-51](bugs/journal-51.md) | analysts' results can be wrong or incomplete |  |
 | [journal-55](bugs/journal-55.md) | blind spots of the checker |  |
 | [journal-6](bugs/journal-6.md) | one partition closes a session |  |
@@ -421,6 +419,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [retention-copy](bugs/retention-copy.md) | raising the retention left one copy |  |
 | [retype-1](bugs/retype-1.md) | Enter inside a retyped line prevented the handoff |  |
 | [retype-2](bugs/retype-2.md) | a typed-ahead line with Ctrl-D stored a wrong write |  |
+| [retype-3](bugs/retype-3.md) | a typed-ahead Tab prevents the handoff |  |
 | [retype-4](bugs/retype-4.md) | type-ahead on a dumb terminal made the next login hang |  |
 | [retype-5](bugs/retype-5.md) | a typed-ahead paste with a refused command made the next login hang |  |
 | [reused-tuple](bugs/reused-tuple.md) | `TestGate` intermittently could not bind its port |  |
@@ -451,6 +450,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [signals-2](bugs/signals-2.md) | the pacing of a raw-mode program's input has no bound |  |
 | [signals-3](bugs/signals-3.md) | the replay of a held Ctrl-C exceeds the hold |  |
 | [signals-4](bugs/signals-4.md) | a retyped line loses non-ASCII text after a Tab |  |
+| [signals-5](bugs/signals-5.md) | a line of a removed history file is recalled |  |
 | [slow-stop](bugs/slow-stop.md) | a stopping proxy stays ready |  |
 | [spec-14](bugs/spec-14.md) | the agent's unit refuses Landlock |  |
 | [spec-15](bugs/spec-15.md) | a script guessed sshd's rules for a login | spec-16 |

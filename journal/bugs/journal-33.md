@@ -1,6 +1,6 @@
 # journal-33: a handoff changes an access time
 
-State: open
+State: fixed
 
 The project had recorded this limit. An independent tester (a model) reproduced it, as journal-33.
 
@@ -11,8 +11,8 @@ A replayed read had the replay's time.
 **Fixed for regular files.** Identity files have `FS_NOATIME_FL`, which `lsattr` does not show. The emulator keeps the access times of the image's files,
 and a replay restores those of the attacker's files. `chattr +A +d` together is now hidden from `lsattr` too. Test: `TestAccessTimesOfFilesSurviveAReplay`.
 
-**Open.** A listing changes a directory's access time only in the slot's writable layer, and the persona does not record the layers.
-New files would inherit the flag from a directory. The access times of an operator's machine are not learned.
-`TestKnownIssueOfADirectorysAccessTimeThatChangesAtTheHandoff` is expected to fail.
+**Fixed for directories.** A listing changes a directory's access time only in the slot's writable layer. That is a tmpfs, whose directories have no blocks,
+so the persona does tell the layers apart. The emulator now keeps the time of the others. Escalating instead would take a slot for each `ls` of an SFTP client.
+Test: `TestAccessTimeOfAListedDirectorySurvivesAHandoff`. The access times of an operator's machine are not learned.
 
 Gauges, `wtmp begins` and unordered lines are typed fields, which P42 allows to differ.

@@ -13,6 +13,7 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/sftpserver"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
+	"decoysplice/internal/session/refusal"
 )
 
 func containsText(text string) func(probe.Reply) bool {
@@ -253,4 +254,23 @@ func TestMoveOfAnUnwritableDirectoryMatchesSandbox(t *testing.T) {
 	for _, target := range []string{"/tmp/e/d", "/tmp/renamed"} {
 		pair.expectExact(target, func(c *probe.Client) probe.Reply { return c.RequestSFTP(encodeRequest(sftpRename, "/tmp/d", target)) })
 	}
+}
+
+func TestReplayRepeatsAFullDisk(t *testing.T) {
+	const command = "echo x > /tmp/f"
+	pair := openPair(t, "root")
+	pair.cheap.Send(protocol.NewQuota(0))
+	expected := pair.cheap.RunCommand(command)
+	index := slices.IndexFunc(expected, protocol.Message.IsRefusal)
+	if index < 0 {
+		t.Fatalf("the reply %v is no refusal", expected)
+	}
+	input := protocol.Message{Kind: shell.KindExec, Flags: protocol.Submit, Data: []byte(command), Command: command}
+	actual := pair.full.RunCommand(string(refusal.BuildSubstitutes("ssh", []protocol.Message{input}, expected[index])[0].Data))
+	for _, kind := range []protocol.Kind{shell.KindData, shell.KindStderr, shell.KindExitStatus} {
+		if actual.GetText(kind) != expected.GetText(kind) {
+			t.Errorf("the output of kind %d is %q on the slot, expected %q", kind, actual.GetText(kind), expected.GetText(kind))
+		}
+	}
+	pair.expectExact(runCommand("cat /tmp/f"))
 }

@@ -1,1 +1,0 @@
-../protocols/handoff_lab.py

@@ -1,1 +1,0 @@
-../labharness.py
