@@ -29,6 +29,7 @@ type modelDecoy struct {
 	node
 	tier                           protocol.Tier
 	giveawayShare, divergenceShare float64
+	lostWriteShare                 float64
 	restartTime                    time.Duration
 	instances                      []*instance
 	// greetingFlags lacks protocol.Script on a third-party decoy.
@@ -55,6 +56,9 @@ func newDecoys(w *world) (decoys []*modelDecoy) {
 		}
 		if w.profile == arbitrary {
 			d.divergenceShare = drawElement(w.scheduler, 0, 0, 0, 0.2)
+		}
+		if w.profile == arbitrary && d.tier == protocol.Full {
+			d.lostWriteShare = drawElement(w.scheduler, 0, 0.5, 1)
 		}
 		d.name, d.greetingFlags = fmt.Sprint(d.tier, "-", index), greetingFlags[d.tier]
 		decoys = append(decoys, d)

@@ -29,7 +29,7 @@ func getWriteName(operations []byte) string {
 
 // writeFile makes the write of the command with serialNumber. A faulty slot loses it, which no reply shows.
 func (i *instance) writeFile(serialNumber string) {
-	if i.stopped || i.decoy.tier == protocol.Full && i.drawBool(i.decoy.divergenceShare) {
+	if i.stopped || i.drawBool(i.decoy.lostWriteShare) {
 		return
 	}
 	if i.writes = append(i.writes, serialNumber); i.decoy.tier == protocol.Cheap {

@@ -77,11 +77,31 @@ var mutants = []struct {
 	},
 	{
 		name: "replay of a slot that another connection used", invariant: "no state is rolled back",
-		replacement: labtest.Replacement{File: "internal/session/visit.go", Old: "return !m.visit.isShared", New: "return true"},
+		replacement: labtest.Replacement{File: "internal/session/visit.go", Old: "m.visit.isShared = true"},
 	},
 	{
 		name: "pipelined input is not translated", invariant: "identifiers stay valid",
 		replacement: labtest.Replacement{File: "internal/session/replay.go", Old: "oldest.isOvertaken &&", New: "false &&"},
+	},
+	{
+		name: "a reply precedes its delta", invariant: "the visit's log has each confirmed write once",
+		replacement: labtest.Replacement{File: "internal/session/visit.go", Old: "m.primary.deltas.isEmpty() && "},
+	},
+	{
+		name: "a replacement appends repeated deltas", invariant: "the visit's log has each confirmed write once",
+		replacement: labtest.Replacement{File: "internal/session/statecheck.go", Old: "l.deltas.consumed == m.log.accepted && "},
+	},
+	{
+		name: "a command precedes another connection's delta", invariant: "the visit's log has each confirmed write once",
+		replacement: labtest.Replacement{File: "internal/session/visit.go", Old: "return m.log.isCurrent(v.status.Version) && v.status", New: "return v.status"},
+	},
+	{
+		name: "a follower lacks another connection's delta", invariant: "the visit's log has each confirmed write once",
+		replacement: labtest.Replacement{File: "internal/session/statecheck.go", Old: "\t\tm.sendStateInput(l, input)"},
+	},
+	{
+		name: "promotion before the verdict", invariant: "no state is rolled back",
+		replacement: labtest.Replacement{File: "internal/session/statecheck.go", Old: "l.check.pendingCount == 0 && "},
 	},
 }
 
