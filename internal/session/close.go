@@ -19,6 +19,18 @@ const (
 	orphanTimeout = 10 * time.Minute
 )
 
+// CloseCause classifies the end of a session.
+type CloseCause uint8
+
+const (
+	// CloseOther includes each regular end.
+	CloseOther CloseCause = iota
+	// CloseNoDecoy means that the session never had a primary.
+	CloseNoDecoy
+	// CloseVisit means that the primary could not keep its visit's state.
+	CloseVisit
+)
+
 // IsClosed reports whether the conversation is over. Effects.Finish follows the primary's last delta.
 func (m *Machine) IsClosed() bool { return m.closeReason != "" }
 
@@ -35,10 +47,12 @@ func (m *Machine) beginClose(reason string) {
 	m.hangUp()
 }
 
-// closeWithoutDeltas also discards the primary's changes that the log lacks. None was confirmed.
-func (m *Machine) closeWithoutDeltas(reason string) {
-	m.primary = nil
-	m.beginClose(reason)
+// closeForVisit also discards the primary's changes that the log lacks. None was confirmed.
+func (m *Machine) closeForVisit(detail string) {
+	if m.primary = nil; m.closeReason == "" {
+		m.closeCause = CloseVisit
+	}
+	m.beginClose("visit: " + detail)
 	m.closeLegs(func(*leg) bool { return true })
 }
 
@@ -92,7 +106,7 @@ func (m *Machine) advanceClose() {
 	}
 	m.closeLegs(func(*leg) bool { return true })
 	m.finished = true
-	m.effects.Finish(m.closeReason)
+	m.effects.Finish(m.closeCause, m.closeReason)
 }
 
 // getFinishTime returns until when a closed session waits for its primary's deltas.

@@ -78,7 +78,7 @@ func (m *Machine) applyLogEntries() {
 			continue
 		}
 		if m.reliesOnToken() && slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.submitted }) {
-			m.closeWithoutDeltas("visit: another connection has written while the session's owners were unreachable")
+			m.closeForVisit("another connection has written while the session's owners were unreachable")
 			return
 		}
 		input := protocol.NewDelta(protocol.Delta{Operations: entry.Operations})
@@ -157,7 +157,7 @@ func (m *Machine) acceptDelta(next queuedDelta) (isAccepted bool) {
 	case !m.acquireToken() || !d.isCurrent(m.visit.status.Version):
 		return false
 	case next.isOutdated && isWrite:
-		m.closeWithoutDeltas("visit: a running command has written at the same time as another connection")
+		m.closeForVisit("a running command has written at the same time as another connection")
 		return false
 	default:
 		d.version++

@@ -149,6 +149,9 @@ func (m *Machine) advanceFailover() {
 	mayOpen := m.isReproducible() && f.lostCount < failureLimit
 	switch hasReplacement := m.findRole(roleReplacement) != nil; {
 	case m.now >= f.deadline || !mayOpen && !hasReplacement && !m.escalateAfterCrashes():
+		if f.isFirst {
+			m.closeCause = CloseNoDecoy
+		}
 		m.beginClose(f.cause)
 	case !mayOpen, m.escalateAfterCrashes():
 	case hasReplacement:

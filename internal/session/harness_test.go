@@ -142,7 +142,7 @@ func (h *harness) Deliver(output protocol.Message) { h.addEffect("deliver %.20s"
 func (h *harness) Commit(commit event.Commit) {
 	h.addEffect("commit %s %s", commit.Decoy, commit.Cause)
 }
-func (h *harness) Finish(reason string) { h.addEffect("finish %s", reason) }
+func (h *harness) Finish(_ CloseCause, reason string) { h.addEffect("finish %s", reason) }
 
 func (h *harness) HasBacklog(uint32) bool                                      { return false }
 func (h *harness) Consume(protocol.Message)                                    {}

@@ -67,7 +67,7 @@ type Effects interface {
 	// which is longer than the latency drawn for it.
 	ObserveOverrun(input protocol.Message, drawn, actual time.Duration)
 	// Finish ends the session after the queued output. It is the last effect.
-	Finish(reason string)
+	Finish(cause CloseCause, reason string)
 }
 
 // Policy supplies the rules and random draws for one session.

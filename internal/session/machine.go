@@ -71,6 +71,7 @@ type Machine struct {
 
 	// closeReason is set once the conversation is over.
 	closeReason   string
+	closeCause    CloseCause
 	closeDeadline time.Duration
 	finished      bool
 	isDormant     bool

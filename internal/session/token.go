@@ -106,7 +106,7 @@ func (m *Machine) advanceToken() {
 	case t.phase == tokenRequested && m.now >= t.deadline && m.IsAnswered() && (m.primary == nil || m.primary.deltas.isEmpty()):
 		t.deadline = m.now + m.options.VisitTimeout // Only a reunion waits.
 	case t.phase == tokenRequested && m.now >= t.deadline:
-		m.closeWithoutDeltas("visit: another connection has not passed on the token")
+		m.closeForVisit("another connection has not passed on the token")
 	case t.phase == tokenGranted && m.log.isCurrent(status.Version):
 		t.phase = tokenHeld
 	case t.phase == tokenHeld && status.IsContended && (m.hasAttached || m.closeReason != ""):

@@ -123,9 +123,9 @@ func (m *Machine) UnfollowVisit() {
 }
 
 // HandleVisitFailure ends a session whose visit can get no further delta from it.
-func (m *Machine) HandleVisitFailure(now time.Duration, reason string) {
+func (m *Machine) HandleVisitFailure(now time.Duration, err error) {
 	m.now = now
-	m.closeWithoutDeltas(reason)
+	m.closeForVisit(err.Error())
 }
 
 // MarkOutdated reports a write of another connection that the primary cannot get. A
@@ -178,7 +178,7 @@ func (m *Machine) resolveVisitBlock() {
 		m.beginHold(phaseHoldingTrigger, visitTrigger, "", m.options.UnsupportedTimeout)
 		m.visit.hasLastHold = false
 	case m.visit.isOutdated:
-		m.closeWithoutDeltas("visit: another connection has its machine, and no replay can move the session there")
+		m.closeForVisit("another connection has its machine, and no replay can move the session there")
 	default:
 		m.releaseFullFollowers()
 	}

@@ -296,7 +296,7 @@ func (p *proxy) ObserveOverrun(protocol.Message, time.Duration, time.Duration) {
 
 func (p *proxy) ObserveLatency(session.LegID, protocol.Message, time.Duration, bool) {}
 
-func (p *proxy) Finish(reason string) {
+func (p *proxy) Finish(_ session.CloseCause, reason string) {
 	p.tracef("finish: %s", reason)
 	p.checker.checkFinish(reason)
 	p.finished = true

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -90,7 +91,7 @@ func (v *modelVisit) runPeerTurn() {
 	if v.hasPeerSlot = v.profile == arbitrary && v.drawBool(0.1); v.hasPeerSlot {
 		v.reportStatus(func() {
 			v.proxy.machine.MarkOutdated()
-			v.proxy.machine.HandleVisitFailure(v.now, "the peer has a slot")
+			v.proxy.machine.HandleVisitFailure(v.now, errors.New("the peer has a slot"))
 		})
 		return
 	}

@@ -2,7 +2,7 @@ package proxy
 
 import (
 	"context"
-	"strings"
+	"errors"
 	"time"
 
 	"decoysplice/internal/base/failpoint"
@@ -151,11 +151,14 @@ func (e *effects) ObserveOverrun(input protocol.Message, drawn, actual time.Dura
 	e.getPacing().ObserveOverrun(e.binding.Protocol, input, drawn, actual)
 }
 
-func (e *effects) Finish(reason string) {
+func (e *effects) Finish(cause session.CloseCause, reason string) {
 	r := (*relay)(e)
 	r.closeReason = reason
-	if strings.HasPrefix(reason, "no decoy") {
+	switch cause {
+	case session.CloseNoDecoy:
 		e.server.metrics.rejections.Increment("decoy")
+	case session.CloseVisit:
+		r.reportVisitRefusal(errors.New(reason))
 	}
 	r.drainTimer = time.AfterFunc(drainTimeout, func() { r.abort(reason) })
 	r.closeIfDrainedLocked()

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"errors"
 	"time"
 
 	"decoysplice/internal/protocol"
@@ -107,8 +108,7 @@ func (r *relay) scheduleConflictLocked() {
 			status := r.visit.member.GetStatus()
 			isInSlot := r.machine.GetTier() == protocol.Full && status.Slot == r.visit.slot
 			if status.HasQuorum && !isInSlot && !r.machine.IsHandoffPending() {
-				r.server.metrics.rejections.Increment("visit")
-				r.machine.HandleVisitFailure(now, "visit: the session's decoy is no longer the visit's machine")
+				r.machine.HandleVisitFailure(now, errors.New("the session's decoy is no longer the visit's machine"))
 			}
 		})
 	}()

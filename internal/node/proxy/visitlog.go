@@ -53,8 +53,7 @@ func (e *effects) ReadLog(afterVersion, lastVersion uint64) {
 			if err == nil {
 				r.machine.HandleLogEntries(entries)
 			} else if r.machine.GetTier() == protocol.Cheap {
-				r.reportVisitRefusal(err)
-				r.machine.HandleVisitFailure(now, "visit: "+err.Error())
+				r.machine.HandleVisitFailure(now, err)
 			}
 		})
 	}()

@@ -108,8 +108,7 @@ func (r *relay) acquireToken() {
 		r.followVisitLocked(now)
 		switch {
 		case err != nil:
-			r.reportVisitRefusal(err)
-			r.machine.HandleVisitFailure(now, "visit: "+err.Error())
+			r.machine.HandleVisitFailure(now, err)
 		case r.visit.hasToken:
 			r.machine.HandleToken()
 		default:
