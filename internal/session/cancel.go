@@ -32,7 +32,7 @@ func (m *Machine) replayCancels() {
 func (m *Machine) findCancel(reply []protocol.Message) (cancel protocol.Message, found bool) {
 	const tailCount = 8 // Only changed settings and the end follow the error.
 	for _, output := range slices.Backward(reply[max(len(reply)-tailCount, 0):]) {
-		if cancel, found = m.policy.FindCancel(output); found {
+		if cancel, found = m.semantics.FindCancel(output); found {
 			break
 		}
 	}
@@ -42,5 +42,5 @@ func (m *Machine) findCancel(reply []protocol.Message) (cancel protocol.Message,
 // isReadOnlyCommand is a condition for the replay of an interrupted statement. What a write
 // leaves, such as the value of a sequence, depends on when it was interrupted.
 func (m *Machine) isReadOnlyCommand(command string) bool {
-	return m.policy.IsReadOnly(protocol.Message{Flags: protocol.Submit, Command: command})
+	return m.semantics.IsReadOnly(protocol.Message{Flags: protocol.Submit, Command: command})
 }

@@ -14,7 +14,7 @@ type ChannelKinds struct{ Open, EOF, Close, CloseOutput, HangUp protocol.Kind }
 // overtakesRequest reports whether input would end a stdin that has an unanswered request.
 // sftp-server exits at the end of its input, and discards the requests that it has buffered.
 func (m *Machine) overtakesRequest(input protocol.Message) bool {
-	kinds := m.policy.GetChannelKinds()
+	kinds := m.semantics.GetChannelKinds()
 	endsAll := input.Kind == protocol.KindCloseWrite
 	return (endsAll || input.Kind == kinds.EOF || input.Kind == kinds.Close) &&
 		slices.ContainsFunc(m.exchanges, func(x *exchange) bool {
@@ -25,7 +25,7 @@ func (m *Machine) overtakesRequest(input protocol.Message) bool {
 // trackChannel is given each input before its dispatch. A decoy ignores input for a
 // channel that it has closed, so that input must open no exchange.
 func (m *Machine) trackChannel(input *protocol.Message) {
-	switch kinds := m.policy.GetChannelKinds(); {
+	switch kinds := m.semantics.GetChannelKinds(); {
 	case kinds.Open == protocol.KindNone || input.Channel == 0:
 	case input.Kind == kinds.Open:
 		m.liveChannels = append(m.liveChannels, input.Channel)
@@ -50,5 +50,5 @@ func (m *Machine) observeChannelEnd(output protocol.Message) {
 }
 
 func (m *Machine) isChannelEnd(output protocol.Message) bool {
-	return output.Has(protocol.End) && output.Kind != protocol.KindNone && output.Kind == m.policy.GetChannelKinds().Close
+	return output.Has(protocol.End) && output.Kind != protocol.KindNone && output.Kind == m.semantics.GetChannelKinds().Close
 }

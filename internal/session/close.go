@@ -58,7 +58,7 @@ func (m *Machine) closeForVisit(detail string) {
 
 // hangUp lets an emulator end its terminals and finish its commands, as a server does.
 func (m *Machine) hangUp() {
-	l, kind := m.primary, m.policy.GetChannelKinds().HangUp
+	l, kind := m.primary, m.semantics.GetChannelKinds().HangUp
 	if l == nil || !l.hasInput || l.ended || kind == protocol.KindNone || !m.options.Retention || m.visit.isStale || !m.isEmulator(l) {
 		return
 	}
@@ -84,7 +84,7 @@ func (m *Machine) observeOrphan(x *exchange, output protocol.Message) {
 // isReadOnly reports whether x and the later exchanges of its channel are known to be.
 func (m *Machine) isReadOnly(x *exchange) bool {
 	return m.pinCause == "" && m.scanTranscript(x.inputOffset, m.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
-		return direction != protocol.Input || message.Channel != x.channel || m.policy.IsReadOnly(message)
+		return direction != protocol.Input || message.Channel != x.channel || m.semantics.IsReadOnly(message)
 	})
 }
 
@@ -139,7 +139,7 @@ func (m *Machine) recordHalfClose(channelNumber uint32) {
 	if !queue.hasSentHalfClose || slices.Contains(queue.closedChannels, channelNumber) {
 		return
 	}
-	if kind := m.policy.GetChannelKinds().EOF; kind != protocol.KindNone {
+	if kind := m.semantics.GetChannelKinds().EOF; kind != protocol.KindNone {
 		queue.closedChannels = append(queue.closedChannels, channelNumber)
 		m.appendEntry(protocol.Input, protocol.Message{Channel: channelNumber, Kind: kind, Flags: protocol.Continue})
 	}

@@ -16,7 +16,7 @@ func (m *Machine) escalateAfterCrashes() (isWaiting bool) {
 		return false
 	}
 	target, hasTried := m.findRole(roleTarget), m.handoff.phase != phaseNone && m.handoff.holdStart >= startTime
-	if unsupported := m.policy.InspectOutput(protocol.Message{Flags: protocol.Unsupported}); unsupported != nil && (!hasTried || target != nil && target.isOpen()) {
+	if unsupported := m.rules.InspectOutput(protocol.Message{Flags: protocol.Unsupported}); unsupported != nil && (!hasTried || target != nil && target.isOpen()) {
 		trigger := *unsupported
 		trigger.Rule = "repeated decoy failure"
 		m.beginHold(phaseHoldingTrigger, &trigger, "", 0)

@@ -45,7 +45,7 @@ func GetPayloadVersion(input protocol.Message) (version uint64, found bool) {
 
 // isEmulator reports whether l emits and applies deltas.
 func (m *Machine) isEmulator(l *leg) bool {
-	return m.options.HasDeltas && l.tier == protocol.Cheap && !m.policy.IsExternal(l.decoy)
+	return m.options.HasDeltas && l.tier == protocol.Cheap && !m.pool.IsExternal(l.decoy)
 }
 
 func (m *Machine) handleDelta(l *leg, output protocol.Message) {

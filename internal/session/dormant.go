@@ -1,11 +1,11 @@
 package session
 
-import "decoysplice/internal/protocol"
-
 // NewDormant returns a machine without a decoy, which can only move or close. The
 // caller replaces it at the first input other than a half-close.
 func NewDormant(options Options) *Machine {
-	return &Machine{options: options, effects: options.Effects, policy: options.Policy, tier: protocol.Cheap, isDormant: true}
+	m := newMachine(options)
+	m.isDormant = true
+	return m
 }
 
 // IsDormant reports whether m is a result of NewDormant.

@@ -104,7 +104,7 @@ func (m *Machine) scheduleRelease(x *exchange, input protocol.Message, latency t
 		// The time for which a failed handoff held the input counts as latency.
 		x.pacedInput = input
 		x.endTime = m.now + max(latency-m.handoff.heldDuration, 0)
-		x.releaseTime = max(x.endTime-m.policy.DrawLead(input), m.now)
+		x.releaseTime = max(x.endTime-m.latency.DrawLead(input), m.now)
 		x.heldDuration, m.handoff.heldDuration = m.handoff.heldDuration, 0
 	}
 }
@@ -175,7 +175,7 @@ func (m *Machine) inspectOutput(x *exchange, output protocol.Message) {
 	if x.unsupported && (x.isRefused || !output.IsRefusal()) || !isUnsupported && (x.escalated || x.vote != nil || x.isEcho(output)) {
 		return
 	}
-	trigger := m.policy.InspectOutput(output)
+	trigger := m.rules.InspectOutput(output)
 	if trigger == nil && isUnsupported && m.handoff.phase.isPending() {
 		// The rules do not escalate for it, but a target is already on its way.
 		trigger = &rules.Trigger{Rule: "unsupported input"}

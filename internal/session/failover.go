@@ -92,17 +92,17 @@ func (m *Machine) scanDeterminism() (isDeterministic, hasShownTime bool) {
 	isDeterministic = m.scanTranscript(0, m.options.Transcript.Size(), func(offset int64, direction protocol.Direction, message protocol.Message) bool {
 		order.trackExchanges(direction, message)
 		if direction == protocol.Output {
-			hasShownTime = m.policy.TrackTransactionTime(hasShownTime, message)
+			hasShownTime = m.semantics.TrackTransactionTime(hasShownTime, message)
 			if m.isChannelEnd(message) {
 				delete(order, message.Channel)
 			}
 			command = cmp.Or(message.Command, command)
-			return !m.policy.IsInterruption(message) || m.isReadOnlyCommand(command)
+			return !m.semantics.IsInterruption(message) || m.isReadOnlyCommand(command)
 		}
 		// An input that no reply has followed need not have run yet, but a script's line needs no reply.
 		isAnswered := offset < m.repliedOffset
-		isOrdered := !isAnswered && !message.Has(protocol.Continue) || m.policy.IsReadOnly(message) || order.addWrite(message.Channel, m.policy.ListPaths(message))
-		return isOrdered && (!isAnswered || m.policy.IsDeterministic(message))
+		isOrdered := !isAnswered && !message.Has(protocol.Continue) || m.semantics.IsReadOnly(message) || order.addWrite(message.Channel, m.semantics.ListPaths(message))
+		return isOrdered && (!isAnswered || m.semantics.IsDeterministic(message))
 	})
 	return isDeterministic, hasShownTime
 }

@@ -85,7 +85,7 @@ func (m *Machine) isAheadOfReplay(l *leg, channelNumber uint32) bool {
 func (m *Machine) racesWithBlockedProgram(input protocol.Message) bool {
 	return slices.ContainsFunc(m.primary.flow.creditRequests, func(number uint32) bool {
 		x := m.findOldestExchange(number)
-		return number != input.Channel && x != nil && m.effects.HasBacklog(number) && (!m.policy.IsReadOnly(x.pacedInput) || !m.policy.IsReadOnly(input))
+		return number != input.Channel && x != nil && m.effects.HasBacklog(number) && (!m.semantics.IsReadOnly(x.pacedInput) || !m.semantics.IsReadOnly(input))
 	})
 }
 
@@ -94,7 +94,7 @@ func (m *Machine) takeUnblockedInput() (input protocol.Message, found bool) {
 	queue := &m.inputs
 	for index, blocked := range queue.blockedChannels {
 		// A close must reach a program that never reads. The window bounds the input before it.
-		isClosed := blocked.inputs[len(blocked.inputs)-1].Kind == m.policy.GetChannelKinds().Close
+		isClosed := blocked.inputs[len(blocked.inputs)-1].Kind == m.semantics.GetChannelKinds().Close
 		if next := blocked.inputs[0]; !m.isPipelineFull(next) && !m.overtakesRequest(next) && (isClosed || !m.isInputPaused(next)) {
 			if len(blocked.inputs) == 1 {
 				queue.blockedChannels = slices.Delete(queue.blockedChannels, index, index+1)
@@ -117,7 +117,7 @@ func (m *Machine) blockInput(input protocol.Message) (isBlocked bool) {
 		return false
 	}
 	// A signal or a resize is not ordered with stdin.
-	if kinds := m.policy.GetChannelKinds(); input.Flags == protocol.Continue && input.Kind != kinds.EOF && input.Kind != kinds.Close {
+	if kinds := m.semantics.GetChannelKinds(); input.Flags == protocol.Continue && input.Kind != kinds.EOF && input.Kind != kinds.Close {
 		return false
 	}
 	if index < 0 {

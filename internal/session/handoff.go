@@ -60,7 +60,7 @@ func (m *Machine) beginHold(phase handoffPhase, trigger *rules.Trigger, command 
 	}
 	if h.phase == phaseNone {
 		h.retry = backoff{} // refusals of a speculative follower do not apply
-		m.policy.ObserveEscalation()
+		m.rules.ObserveEscalation()
 	}
 	if trigger.PrefersWholeVM && !h.prefersWholeVM {
 		h.prefersWholeVM = true
@@ -127,9 +127,9 @@ func (m *Machine) describeObstacle() string {
 
 func (m *Machine) getHoldExtension() time.Duration {
 	if leader, _ := m.rankFollowers(roleTarget); leader != nil {
-		return m.policy.GetHoldExtension(leader.decoy)
+		return m.pool.GetHoldExtension(leader.decoy)
 	}
-	return m.policy.GetHoldExtension("")
+	return m.pool.GetHoldExtension("")
 }
 
 // manageTargets gives a session that needs a replay one target, and a

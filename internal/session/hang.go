@@ -47,7 +47,7 @@ func (m *Machine) detectHang() {
 func (m *Machine) verifyReadOnly() bool {
 	return m.scanTranscript(m.failover.readOnlyEnd, m.options.Transcript.Size(), func(offset int64, direction protocol.Direction, message protocol.Message) bool {
 		m.failover.readOnlyEnd = offset
-		return direction == protocol.Output || m.policy.IsReadOnly(message)
+		return direction == protocol.Output || m.semantics.IsReadOnly(message)
 	})
 }
 
@@ -84,7 +84,7 @@ func (m *Machine) findSilentExchange() *exchange {
 		return nil
 	}
 	index := slices.IndexFunc(m.exchanges, func(x *exchange) bool { return x.submitted && !x.answered && x == m.findOldestExchange(x.channel) })
-	if index < 0 || m.closeReason != "" || !m.isReproducible() || m.primary.getQueuedSize() > 0 || !m.policy.IsExternal(m.primary.decoy) {
+	if index < 0 || m.closeReason != "" || !m.isReproducible() || m.primary.getQueuedSize() > 0 || !m.pool.IsExternal(m.primary.decoy) {
 		return nil
 	}
 	return m.exchanges[index]

@@ -116,19 +116,19 @@ func (m *Machine) isAcceptingInput() bool {
 }
 
 func (m *Machine) isRisky(input protocol.Message) bool {
-	return input.Has(protocol.Submit) && m.policy.IsRisky(input.Command)
+	return input.Has(protocol.Submit) && m.rules.IsRisky(input.Command)
 }
 
 func (m *Machine) classifyInput(head *headInput) {
 	var trigger *rules.Trigger
 	if head.message.Has(protocol.Submit) {
-		trigger = m.policy.ClassifyCommand(head.message.Command)
+		trigger = m.rules.ClassifyCommand(head.message.Command)
 	}
 	if trigger == nil && m.findInterrupted(head.message) != nil {
-		trigger = m.policy.GetTypeAheadTrigger()
+		trigger = m.rules.GetTypeAheadTrigger()
 	}
 	if trigger == nil && head.message.Has(protocol.Submit) && m.racesWithBlockedProgram(head.message) {
-		trigger = m.policy.InspectOutput(protocol.Message{Flags: protocol.Unsupported | protocol.Approximate})
+		trigger = m.rules.InspectOutput(protocol.Message{Flags: protocol.Unsupported | protocol.Approximate})
 	}
 	head.isClassified, head.isTrigger, head.isRisky = true, trigger != nil, m.isRisky(head.message)
 	if trigger != nil {
@@ -206,12 +206,12 @@ func (m *Machine) dispatchInput(head *headInput) {
 		m.speculation.executedEnd = m.options.Transcript.Size()
 		return
 	}
-	if x != nil && m.options.Retention && m.policy.IsExternal(m.primary.decoy) && !m.inputs.hasRaw && !m.policy.IsReadOnly(input) {
+	if x != nil && m.options.Retention && m.pool.IsExternal(m.primary.decoy) && !m.inputs.hasRaw && !m.semantics.IsReadOnly(input) {
 		x.hasHiddenWrite = true
 	}
 	var latency time.Duration
 	if x != nil && isTimed(input) {
-		latency = m.policy.DrawLatency(input)
+		latency = m.latency.DrawLatency(input)
 		m.scheduleRelease(x, input, latency)
 	}
 	m.addReplayTime(input, latency)

@@ -138,7 +138,7 @@ func (m *Machine) openPrimary() {
 }
 
 func (m *Machine) openFollower(role legRole) {
-	l := &leg{role: role, tier: m.tier, verifier: m.policy.NewVerifier(), replay: replayState{progressTime: m.now, entryTime: m.now}}
+	l := &leg{role: role, tier: m.tier, verifier: m.semantics.NewVerifier(), replay: replayState{progressTime: m.now, entryTime: m.now}}
 	if role == roleReserved || role == roleTarget {
 		l.tier = protocol.Full
 		if m.handoff.phase == phaseNone {

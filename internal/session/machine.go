@@ -26,14 +26,7 @@ const (
 // Machine is the state of one session. It is not safe for concurrent use. The
 // Handle methods only record an event; Advance acts on it.
 type Machine struct {
-	options Options
-	effects Effects
-	policy  Policy
-
-	now      time.Duration
-	deadline time.Duration
-	// changed is set by a step that may have unblocked another step.
-	changed bool
+	*environment
 
 	tier      protocol.Tier
 	legs      []*leg
@@ -62,8 +55,6 @@ type Machine struct {
 	visit       visitState
 	refusals    refusalState
 	log         deltaLog
-	// savedHistories holds the lines that each terminal can recall from its start.
-	savedHistories map[uint32]string
 	// failureCount counts the primaries that failed since the last delivered output.
 	failureCount int
 	// firstIndependentLegID is the first leg that was opened after the last counted failure.
@@ -77,9 +68,15 @@ type Machine struct {
 	isDormant     bool
 }
 
+func newMachine(options Options) *Machine {
+	shared := newEnvironment(options)
+	m := &Machine{environment: shared, tier: protocol.Cheap}
+	return m
+}
+
 // New returns a machine that has asked for its first primary.
 func New(options Options) *Machine {
-	m := &Machine{options: options, effects: options.Effects, policy: options.Policy, tier: protocol.Cheap, savedHistories: map[uint32]string{}}
+	m := newMachine(options)
 	m.exchanges = []*exchange{{}} // the greeting
 	m.startVisit()
 	m.observeVisit()

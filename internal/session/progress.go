@@ -30,7 +30,7 @@ type contest struct {
 }
 
 func (m *Machine) isSuspect(l *leg) bool {
-	return l.tier == protocol.Full && l.isOpen() && m.policy.IsSuspect(l.decoy)
+	return l.tier == protocol.Full && l.isOpen() && m.pool.IsSuspect(l.decoy)
 }
 
 // getStallTime returns when l will have made no progress for timeout.
@@ -72,7 +72,7 @@ func (m *Machine) isAhead(l, other *leg) bool {
 // attacker isWaiting, only a follower on a suspect host counts as stalled.
 func (m *Machine) applyProgressRule(c *contest, role legRole, isWaiting bool) {
 	leader, last := m.rankFollowers(role)
-	if leader == nil || !isWaiting && (!m.isSuspect(leader) || m.policy.IsOverloaded()) {
+	if leader == nil || !isWaiting && (!m.isSuspect(leader) || m.pool.IsOverloaded()) {
 		return
 	}
 	if openTime := m.getCompetitorTime(c, leader); m.now < openTime {
@@ -98,10 +98,10 @@ func (m *Machine) getCompetitorTime(c *contest, leader *leg) time.Duration {
 	}
 	timeout := cheapStallTimeout
 	if leader.tier == protocol.Full {
-		timeout = max(c.timeout, fullStallTimeout) + m.policy.GetHoldExtension(leader.decoy)/2
+		timeout = max(c.timeout, fullStallTimeout) + m.pool.GetHoldExtension(leader.decoy)/2
 	}
 	factor := time.Duration(1) << min(c.competitorCount, stallDoublingLimit)
-	if m.policy.IsOverloaded() {
+	if m.pool.IsOverloaded() {
 		factor = max(factor, overloadStallFactor)
 	}
 	openTime := c.startTime + factor*timeout

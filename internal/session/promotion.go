@@ -18,7 +18,7 @@ func (m *Machine) promoteFollower(follower *leg, cause string, oldRole legRole) 
 		old.successorEpoch = m.epoch + 1
 		old.replay = replayState{offset: m.options.Transcript.Size(), progressTime: m.now, inputTime: m.now, verifiedCount: old.replay.verifiedCount}
 		if old.isFollower() && old.verifier == nil {
-			old.verifier = m.policy.NewVerifier()
+			old.verifier = m.semantics.NewVerifier()
 		}
 	}
 	follower.setRole(rolePrimary)

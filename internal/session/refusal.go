@@ -37,7 +37,7 @@ func (m *Machine) buildSubstitutes(x *exchange, refusal protocol.Message) (refus
 	if len(refused.inputs) == 0 || m.refusals.size >= substituteSizeLimit {
 		return refused, nil
 	}
-	return refused, m.policy.BuildSubstitutes(refused.inputs, refusal)
+	return refused, m.semantics.BuildSubstitutes(refused.inputs, refusal)
 }
 
 // observeRefusal is given each delivered refusal.
@@ -172,7 +172,7 @@ func (m *Machine) removeRefusedPart(offset int64, input protocol.Message) (execu
 
 // convertSubstituteError returns actual with the refusal in place of the error of its substitute.
 func (m *Machine) convertSubstituteError(l *leg, expected, actual []protocol.Message) []protocol.Message {
-	if l.tier == protocol.Full && len(expected) > 0 && len(actual) > 0 && expected[0].IsRefusal() && m.policy.IsSubstituteError(actual[0]) {
+	if l.tier == protocol.Full && len(expected) > 0 && len(actual) > 0 && expected[0].IsRefusal() && m.semantics.IsSubstituteError(actual[0]) {
 		actual = slices.Clone(actual)
 		actual[0].Data = expected[0].Data
 	}

@@ -349,7 +349,7 @@ func (m *Machine) dropFollower(l *leg, details event.Divergence, reply []protoco
 	if l.tier != m.tier {
 		m.handoff.divergedDecoys = append(m.handoff.divergedDecoys, l.decoy)
 		m.handoff.lastDivergence = details
-	} else if _, rule := m.policy.JudgeReply(reply); rule == "" {
+	} else if _, rule := m.rules.JudgeReply(reply); rule == "" {
 		// A giveaway is a fault of one decoy. Any other difference is likely
 		// to recur on the next one.
 		m.failover.divergenceCount++

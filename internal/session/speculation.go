@@ -52,7 +52,7 @@ type speculationState struct {
 // reserveFollower opens a full follower before the first input, so that a
 // trigger on the first command need not wait for one.
 func (m *Machine) reserveFollower() {
-	if m.options.Reservation && m.tier == protocol.Cheap && !m.visit.status.HasHiddenWrites && !m.policy.IsBenign() && !m.policy.IsOverloaded() {
+	if m.options.Reservation && m.tier == protocol.Cheap && !m.visit.status.HasHiddenWrites && !m.rules.IsBenign() && !m.pool.IsOverloaded() {
 		m.openFollower(roleReserved)
 	}
 }
@@ -81,7 +81,7 @@ func (m *Machine) needsReplay() bool {
 	case m.visit.status.HasHiddenWrites, debt < m.options.FollowerDebt, debt < benignDebt && m.speculation.isBenign:
 		return false
 	default:
-		return debt >= overloadDebt || !m.policy.IsOverloaded()
+		return debt >= overloadDebt || !m.pool.IsOverloaded()
 	}
 }
 
@@ -92,10 +92,10 @@ func (m *Machine) addReplayTime(input protocol.Message, latency time.Duration) {
 	// Keystrokes and file transfers are replayed without waiting for each reply.
 	if isTimed(input) && !isKeystroke(input) && !input.Has(protocol.Opaque) {
 		// A latency includes the network only once it has been observed through this proxy.
-		cost += max(latency, m.policy.GetRoundTrip()+minimumReplayTime)
+		cost += max(latency, m.pool.GetRoundTrip()+minimumReplayTime)
 	}
 	if cost > 0 {
-		s.isBenign = input.Has(protocol.Submit) && m.policy.IsBenign()
+		s.isBenign = input.Has(protocol.Submit) && m.rules.IsBenign()
 	}
 	s.isTransferring = isFileAccess(input) || !isTimed(input) && len(input.Data) > 0 && len(m.exchanges) > 0
 	s.estimatedReplayTime += cost

@@ -77,7 +77,7 @@ func (m *Machine) trackInput(l *leg, entry transcript.Entry) {
 	input, lag := entry.Message, m.now-entry.Time
 	l.replay.maximumLag = max(l.replay.maximumLag, lag)
 	if !l.isVoter() && m.hasDiverged() {
-		if duration := m.policy.GetJobDuration(input); duration > 0 {
+		if duration := m.semantics.GetJobDuration(input); duration > 0 {
 			l.replay.jobs = append(l.replay.jobs, milestone{time: entry.Time + duration, lag: lag})
 		}
 	}
@@ -134,7 +134,7 @@ func (m *Machine) waitForProgress(l *leg, entry transcript.Entry) (isReached boo
 		}
 	}
 	input := entry.Message
-	isBulk := input.Has(protocol.Opaque) && !input.Has(protocol.Interactive) || input.Kind == m.policy.GetChannelKinds().EOF
+	isBulk := input.Has(protocol.Opaque) && !input.Has(protocol.Interactive) || input.Kind == m.semantics.GetChannelKinds().EOF
 	for index := range l.replay.channels {
 		p := &l.replay.channels[index]
 		if p.maySleep && !l.isVoter() && m.hasDiverged() && !m.waitUntil(l, entry.Time+p.commandLag) {

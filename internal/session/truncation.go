@@ -22,7 +22,7 @@ type unreadState struct {
 }
 
 func (m *Machine) isReaderClose(input protocol.Message) bool {
-	kinds := m.policy.GetChannelKinds()
+	kinds := m.semantics.GetChannelKinds()
 	return input.Kind != protocol.KindNone && (input.Kind == kinds.Close || input.Kind == kinds.CloseOutput)
 }
 

@@ -197,7 +197,7 @@ func (m *Machine) mayReplay(l *leg, input protocol.Message) bool {
 		return true
 	}
 	executed, isWhollyRefused := m.removeRefusedPart(l.replay.offset, input)
-	return isWhollyRefused || m.policy.IsReadOnly(executed)
+	return isWhollyRefused || m.semantics.IsReadOnly(executed)
 }
 
 // GetTier returns the tier of the primary.

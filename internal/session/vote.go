@@ -55,7 +55,7 @@ type ballot struct {
 }
 
 func (m *Machine) beginVote(x *exchange) {
-	timeout, fallbackDelay := m.policy.DrawVoteTimeout()
+	timeout, fallbackDelay := m.rules.DrawVoteTimeout()
 	x.vote = &vote{deadline: m.now + timeout, fallbackDelay: fallbackDelay, judgments: map[LegID]judgment{}}
 	x.elected = false
 	m.voters.activateVoters()
@@ -69,7 +69,7 @@ func (m *Machine) judgeRest(x *exchange, output protocol.Message) {
 		return
 	}
 	x.isHeadJudged = true
-	if _, rule := m.policy.JudgeReply([]protocol.Message{output}); rule != "" {
+	if _, rule := m.rules.JudgeReply([]protocol.Message{output}); rule != "" {
 		m.beginVote(x)
 		m.changed = true
 	}
@@ -188,7 +188,7 @@ func (m *Machine) castBallot(x *exchange, l *leg, arrivalDeadline time.Duration)
 	isFinal := isComplete || l.getQueuedSize() >= ballotSizeLimit || m.now >= max(x.vote.deadline, x.vote.readDeadline)
 	judged := x.vote.judgments[l.id]
 	if judged.size != queue.size && (isFinal || queue.size <= partialComparisonLimit) {
-		judged.text, judged.rule = m.policy.JudgeReply(x.omitEcho(queue.getFirstReply()))
+		judged.text, judged.rule = m.rules.JudgeReply(x.omitEcho(queue.getFirstReply()))
 		if judged.size = queue.size; judged.size > partialComparisonLimit || judged.rule != "" {
 			x.vote.judgments[l.id] = judged
 		}

@@ -77,7 +77,7 @@ func (m *Machine) followSlowCommand() {
 
 // followJobs keeps voters from resting while a background job runs, since it would end before they get input.
 func (m *Machine) followJobs(input protocol.Message) {
-	if duration := m.policy.GetJobDuration(input); duration > 0 {
+	if duration := m.semantics.GetJobDuration(input); duration > 0 {
 		m.voters.jobEndTime = max(m.voters.jobEndTime, m.now+duration)
 	}
 	if m.now < m.voters.jobEndTime {
@@ -144,7 +144,7 @@ func (m *Machine) manageVoters() {
 		m.releaseFollower(counts.evictionCandidate)
 	case counts.responsiveCount >= v.targetCount || counts.totalCount >= voterLimit:
 	case v.targetCount < voterCount && counts.totalCount > 0: // no competitor on speculation
-	case hasEnoughDecoys && m.policy.IsOverloaded():
+	case hasEnoughDecoys && m.pool.IsOverloaded():
 	case hasEnoughDecoys && counts.giveawayCount > voterCount: // every decoy is likely to repeat it
 	case v.openBudget == 0 || !m.isReproducible():
 	case m.now < m.failover.retry.nextTime:
