@@ -17,7 +17,7 @@ type barrierState struct {
 
 // waitForBarrier reports whether the programs of l have all blocked since the first
 // call with number, which is 0 before that.
-func (m *Machine) waitForBarrier(l *leg, number *int) (isReached bool) {
+func (l *leg) waitForBarrier(number *int) (isReached bool) {
 	b := &l.flow.barriers
 	if *number == 0 {
 		*number = b.sentCount + 1
@@ -26,14 +26,14 @@ func (m *Machine) waitForBarrier(l *leg, number *int) (isReached bool) {
 		return true
 	}
 	if b.answeredCount >= b.sentCount {
-		m.sendBarrier(l)
+		l.sendBarrier()
 	}
 	return false
 }
 
-func (m *Machine) sendBarrier(l *leg) (number int) {
+func (l *leg) sendBarrier() (number int) {
 	l.flow.barriers.sentCount++
-	m.sendToLeg(l, protocol.NewBarrier())
+	l.sendMessage(protocol.NewBarrier())
 	return l.flow.barriers.sentCount
 }
 
@@ -44,13 +44,13 @@ func isSleep(output protocol.Message) bool {
 
 // waitForSleep precedes the replay of entry, an output. If that starts a sleep, l must reach it before a
 // later input can interrupt the command. Its timers then count from that moment, however slow l was.
-func (m *Machine) waitForSleep(l *leg, entry transcript.Entry) (isReached bool) {
+func (l *leg) waitForSleep(entry transcript.Entry, keepsDelays bool) (isReached bool) {
 	b := &l.flow.barriers
 	if l.tier != protocol.Full || !isSleep(entry.Message) {
 		return true
 	}
 	p := l.replay.ensureProgress(entry.Message.Channel)
-	if !p.isRunning || entry.Time-p.inputTime > longMargin && !m.hasDiverged() {
+	if !p.isRunning || entry.Time-p.inputTime > longMargin && !keepsDelays {
 		return true
 	}
 	if p.maySleep || entry.Time-p.inputTime > shortMargin/2 { // A short sleep has no mark.
@@ -60,11 +60,11 @@ func (m *Machine) waitForSleep(l *leg, entry transcript.Entry) (isReached bool) 
 	if !b.isSupported {
 		dueTime += shortMargin
 	}
-	if c := l.ensureChannel(p.number); p.laterSleepTime > 0 && c.actual.endCount <= c.expected.endCount && !m.waitUntil(l, dueTime) {
+	if c := l.ensureChannel(p.number); p.laterSleepTime > 0 && c.actual.endCount <= c.expected.endCount && !l.waitUntil(dueTime) {
 		return false
 	}
-	if isReached = m.waitForBarrier(l, &b.sleepNumber); isReached && b.isSupported {
-		p.commandLag = max(p.commandLag, m.now-entry.Time)
+	if isReached = l.waitForBarrier(&b.sleepNumber); isReached && b.isSupported {
+		p.commandLag = max(p.commandLag, l.now-entry.Time)
 	}
 	if isReached {
 		b.sleepNumber = 0

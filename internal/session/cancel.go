@@ -22,17 +22,17 @@ func (m *Machine) replayCancels() {
 		}
 		cancel, isCanceled := m.findCancel(c.expected.getFirstReply())
 		// An early cancel saves the statement's duration, but may hit an earlier statement of the same input.
-		if isCanceled && m.isReadOnlyCommand(c.getCommand()) && (!m.hasDiverged() || m.waitUntil(l, l.replay.entryTime+l.replay.primaryLatency)) {
+		if isCanceled && m.isReadOnlyCommand(c.getCommand()) && (!m.hasDiverged() || l.waitUntil(l.replay.entryTime+l.replay.primaryLatency)) {
 			l.canceledOffset = l.replay.offset
-			m.sendToLeg(l, cancel)
+			l.sendMessage(cancel)
 		}
 	}
 }
 
-func (m *Machine) findCancel(reply []protocol.Message) (cancel protocol.Message, found bool) {
+func (e *environment) findCancel(reply []protocol.Message) (cancel protocol.Message, found bool) {
 	const tailCount = 8 // Only changed settings and the end follow the error.
 	for _, output := range slices.Backward(reply[max(len(reply)-tailCount, 0):]) {
-		if cancel, found = m.semantics.FindCancel(output); found {
+		if cancel, found = e.semantics.FindCancel(output); found {
 			break
 		}
 	}
@@ -41,6 +41,6 @@ func (m *Machine) findCancel(reply []protocol.Message) (cancel protocol.Message,
 
 // isReadOnlyCommand is a condition for the replay of an interrupted statement. What a write
 // leaves, such as the value of a sequence, depends on when it was interrupted.
-func (m *Machine) isReadOnlyCommand(command string) bool {
-	return m.semantics.IsReadOnly(protocol.Message{Flags: protocol.Submit, Command: command})
+func (e *environment) isReadOnlyCommand(command string) bool {
+	return e.semantics.IsReadOnly(protocol.Message{Flags: protocol.Submit, Command: command})
 }

@@ -24,19 +24,19 @@ func (m *Machine) overtakesRequest(input protocol.Message) bool {
 
 // trackChannel is given each input before its dispatch. A decoy ignores input for a
 // channel that it has closed, so that input must open no exchange.
-func (m *Machine) trackChannel(input *protocol.Message) {
-	switch kinds := m.semantics.GetChannelKinds(); {
+func (q *inputQueue) trackChannel(input *protocol.Message) {
+	switch kinds := q.semantics.GetChannelKinds(); {
 	case kinds.Open == protocol.KindNone || input.Channel == 0:
 	case input.Kind == kinds.Open:
-		m.liveChannels = append(m.liveChannels, input.Channel)
-	case !slices.Contains(m.liveChannels, input.Channel):
+		q.liveChannels = append(q.liveChannels, input.Channel)
+	case !slices.Contains(q.liveChannels, input.Channel):
 		input.Flags |= protocol.Continue
 	case !input.Has(protocol.Continue | protocol.Stream):
-		if m.inputs.hasRequests == nil {
-			m.inputs.hasRequests = map[uint32]bool{}
+		if q.hasRequests == nil {
+			q.hasRequests = map[uint32]bool{}
 		}
-		_, isStarted := m.inputs.hasRequests[input.Channel]
-		m.inputs.hasRequests[input.Channel] = isStarted
+		_, isStarted := q.hasRequests[input.Channel]
+		q.hasRequests[input.Channel] = isStarted
 	}
 }
 
@@ -44,11 +44,11 @@ func (m *Machine) trackChannel(input *protocol.Message) {
 func (m *Machine) observeChannelEnd(output protocol.Message) {
 	if m.isChannelEnd(output) {
 		delete(m.inputs.hasRequests, output.Channel)
-		m.liveChannels = slices.DeleteFunc(m.liveChannels, func(number uint32) bool { return number == output.Channel })
+		m.inputs.liveChannels = slices.DeleteFunc(m.inputs.liveChannels, func(number uint32) bool { return number == output.Channel })
 		m.exchanges = slices.DeleteFunc(m.exchanges, func(x *exchange) bool { return x.channel == output.Channel })
 	}
 }
 
-func (m *Machine) isChannelEnd(output protocol.Message) bool {
-	return output.Has(protocol.End) && output.Kind != protocol.KindNone && output.Kind == m.semantics.GetChannelKinds().Close
+func (e *environment) isChannelEnd(output protocol.Message) bool {
+	return output.Has(protocol.End) && output.Kind != protocol.KindNone && output.Kind == e.semantics.GetChannelKinds().Close
 }

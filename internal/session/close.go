@@ -59,19 +59,19 @@ func (m *Machine) closeForVisit(detail string) {
 // hangUp lets an emulator end its terminals and finish its commands, as a server does.
 func (m *Machine) hangUp() {
 	l, kind := m.primary, m.semantics.GetChannelKinds().HangUp
-	if l == nil || !l.hasInput || l.ended || kind == protocol.KindNone || !m.options.Retention || m.visit.isStale || !m.isEmulator(l) {
+	if l == nil || !l.hasInput || l.ended || kind == protocol.KindNone || !m.options.Retention || m.visit.isStale || !l.isEmulator() {
 		return
 	}
 	m.visit.mayWriteLater = m.MayWriteLater() || slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.submitted && !m.isReadOnly(x) })
 	switch {
 	case m.visit.mayWriteLater:
 		m.closeDeadline = m.now + orphanTimeout
-	case len(m.liveChannels) > 0 || m.visit.hasWritten:
+	case len(m.inputs.liveChannels) > 0 || m.visit.hasWritten:
 		m.closeDeadline = m.now + hangUpTimeout
 	default:
 		return
 	}
-	m.sendToLeg(l, protocol.Message{Kind: kind, Flags: protocol.Continue})
+	l.sendMessage(protocol.Message{Kind: kind, Flags: protocol.Continue})
 }
 
 // observeOrphan is given each delivered output. A sleeping command outlives its channel.
@@ -126,7 +126,7 @@ func (m *Machine) getFinishTime() time.Duration {
 // getHalfCloseDeadline does not wait for the commands of channels, since sshd ends a connection at its half-close.
 func (m *Machine) getHalfCloseDeadline() time.Duration {
 	awaitsReply := m.inputs.size > 0 || slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.submitted && x.channel == 0 })
-	if m.undeliveredSize > 0 || awaitsReply && len(m.liveChannels) == 0 {
+	if m.undeliveredSize > 0 || awaitsReply && len(m.inputs.liveChannels) == 0 {
 		return m.inputs.activityTime + replyTimeout
 	}
 	return m.inputs.activityTime + closeTimeout

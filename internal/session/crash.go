@@ -15,7 +15,7 @@ func (m *Machine) escalateAfterCrashes() (isWaiting bool) {
 	if m.tier == protocol.Full || hasEmulator || !m.isHandoffPossible() || m.now >= startTime+m.options.UnsupportedTimeout {
 		return false
 	}
-	target, hasTried := m.findRole(roleTarget), m.handoff.phase != phaseNone && m.handoff.holdStart >= startTime
+	target, hasTried := m.legs.findRole(roleTarget), m.handoff.phase != phaseNone && m.handoff.holdStart >= startTime
 	if unsupported := m.rules.InspectOutput(protocol.Message{Flags: protocol.Unsupported}); unsupported != nil && (!hasTried || target != nil && target.isOpen()) {
 		trigger := *unsupported
 		trigger.Rule = "repeated decoy failure"

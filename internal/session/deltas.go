@@ -44,12 +44,12 @@ func GetPayloadVersion(input protocol.Message) (version uint64, found bool) {
 }
 
 // isEmulator reports whether l emits and applies deltas.
-func (m *Machine) isEmulator(l *leg) bool {
-	return m.options.HasDeltas && l.tier == protocol.Cheap && !m.pool.IsExternal(l.decoy)
+func (l *leg) isEmulator() bool {
+	return l.options.HasDeltas && l.tier == protocol.Cheap && !l.pool.IsExternal(l.decoy)
 }
 
 func (m *Machine) handleDelta(l *leg, output protocol.Message) {
-	if _, err := protocol.DecodeDelta(output.Data); err != nil || !m.isEmulator(l) {
+	if _, err := protocol.DecodeDelta(output.Data); err != nil || !l.isEmulator() {
 		m.failLeg(l, errors.Join(errors.New("the decoy has sent an invalid delta"), err))
 		return
 	}
@@ -96,7 +96,7 @@ func (m *Machine) applyLogEntries() {
 			d.phase = logReading
 			m.options.Visit.ReadLog(d.version, status.Version)
 		}
-	case !d.quota.isSent && m.primary != nil && m.isEmulator(m.primary):
+	case !d.quota.isSent && m.primary != nil && m.primary.isEmulator():
 		d.quota = quotaState{isSent: true, size: status.RemainingSize}
 		m.dispatchStateInput(protocol.NewQuota(status.RemainingSize))
 	}
@@ -119,27 +119,27 @@ func (m *Machine) appendStateEntry(input protocol.Message) {
 func (m *Machine) sendStateInput(l *leg, input protocol.Message) {
 	switch b := &l.flow.barriers; {
 	case input.Kind == protocol.KindQuota:
-		if m.isEmulator(l) {
-			m.sendToLeg(l, input)
+		if l.isEmulator() {
+			l.sendMessage(input)
 		}
 	case l.tier == protocol.Full:
-		m.sendToLeg(l, input)
-	case !m.isEmulator(l):
+		l.sendMessage(input)
+	case !l.isEmulator():
 		m.failLeg(l, errNoDeltas)
 	default:
 		input.Command = ""
-		m.sendToLeg(l, input)
+		l.sendMessage(input)
 		if l.hasInput { // A running command may write before the emulator has read the delta.
 			l.deltas.markOutdated()
-			b.deltaNumber = m.sendBarrier(l)
+			b.deltaNumber = l.sendBarrier()
 		}
 	}
 }
 
 // isPrimaryContested reports whether a vote may replace the primary before its next output.
 func (m *Machine) isPrimaryContested() bool {
-	return m.closeReason == "" && !m.hasElectedReply() &&
-		slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.vote != nil && x == m.findOldestExchange(x.channel) })
+	return m.closeReason == "" && !m.exchanges.hasElectedReply() &&
+		slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.vote != nil && x == m.exchanges.findOldestExchange(x.channel) })
 }
 
 // acceptDelta stores the primary's next delta, unless that has to wait.

@@ -41,11 +41,11 @@ type editingState struct {
 }
 
 // reproduceEditing returns what the full follower l is sent for input, a terminal's keys.
-func (m *Machine) reproduceEditing(l *leg, input protocol.Message) protocol.Message {
-	line := m.findEditedLine(l, input)
+func (l *leg) reproduceEditing(input protocol.Message) protocol.Message {
+	line := l.findEditedLine(input)
 	line.reports.keyCount += int64(len(input.Data))
 	if line.isUnknown {
-		return m.reproduceReportedLine(l, line, input)
+		return l.reproduceReportedLine(line, input)
 	}
 	if line.isRunning {
 		return input
@@ -58,11 +58,11 @@ func (m *Machine) reproduceEditing(l *leg, input protocol.Message) protocol.Mess
 		metaKeys.observeKey(&line.editor, key, len(keys))
 		keys, command = line.feedKey(keys, key, true)
 	}
-	if (!slices.Equal(keys, input.Data) || hasEditAfterInterrupt(keys)) && m.hasApproximateEcho(l, input.Channel) {
+	if (!slices.Equal(keys, input.Data) || hasEditAfterInterrupt(keys)) && l.hasApproximateEcho(input.Channel) {
 		input.Data, line.hasReplacedKey = keys, true
 	}
 	if len(metaKeys.indexes) > 0 {
-		if m.hasSingleByteEcho(l, input.Channel) {
+		if l.hasSingleByteEcho(input.Channel) {
 			input.Data, line.hasReplacedKey = metaKeys.quoteKeys(keys), true
 		}
 	}
@@ -70,7 +70,7 @@ func (m *Machine) reproduceEditing(l *leg, input protocol.Message) protocol.Mess
 		return input
 	}
 	if line.hasControlKey && !input.Has(protocol.Translated) &&
-		(m.hasApproximateEcho(l, input.Channel) || line.hasReplacedKey || slices.ContainsFunc(l.ensureChannel(input.Channel).expected.messages, isApproximateOutput)) {
+		(l.hasApproximateEcho(input.Channel) || line.hasReplacedKey || slices.ContainsFunc(l.ensureChannel(input.Channel).expected.messages, isApproximateOutput)) {
 		input.Command, input.Flags = command, input.Flags|protocol.Translated
 	}
 	line.isRunning, line.scanOffset, line.hasControlKey, line.hasReplacedKey = true, l.replay.offset, false, false
@@ -93,8 +93,8 @@ func markPromptLine(input protocol.Message) protocol.Message {
 }
 
 // reproduceReportedLine is reproduceEditing for a line that isUnknown.
-func (m *Machine) reproduceReportedLine(l *leg, line *editedLine, input protocol.Message) protocol.Message {
-	report, endOffset := m.findNextReport(l, &line.reports, input.Channel), line.reports.keyCount
+func (l *leg) reproduceReportedLine(line *editedLine, input protocol.Message) protocol.Message {
+	report, endOffset := l.findNextReport(&line.reports, input.Channel), line.reports.keyCount
 	var keys []byte
 	var metaKeys metaKeyFinder
 	isReported, isLineStart := false, len(line.editor.Line) == 0
@@ -109,11 +109,11 @@ func (m *Machine) reproduceReportedLine(l *leg, line *editedLine, input protocol
 		keys, _ = line.feedKey(keys, key, isAtPrompt)
 		isReported = isReported || isAtPrompt
 	}
-	if !slices.Equal(keys, input.Data) && (isReported || m.hasApproximateEcho(l, input.Channel)) {
+	if !slices.Equal(keys, input.Data) && (isReported || l.hasApproximateEcho(input.Channel)) {
 		input.Data = keys
 	}
 	if len(metaKeys.indexes) > 0 {
-		if m.hasSingleByteEcho(l, input.Channel) {
+		if l.hasSingleByteEcho(input.Channel) {
 			input.Data = metaKeys.quoteKeys(keys)
 		} else if isReported && (isLineStart || line.hasControlKey) { // The line discipline joins other keys to the text before them.
 			input.Data = metaKeys.replaceKeys(keys)
@@ -126,9 +126,9 @@ func (m *Machine) reproduceReportedLine(l *leg, line *editedLine, input protocol
 }
 
 // findNextReport returns the first report that includes or follows the last key of l, or else an earlier one.
-func (m *Machine) findNextReport(l *leg, cursor *reportCursor, channelNumber uint32) protocol.EditedLine {
-	size := m.options.Transcript.Size()
-	isAtEnd := m.scanTranscript(max(cursor.scanOffset, l.replay.offset), size, func(offset int64, direction protocol.Direction, message protocol.Message) bool {
+func (l *leg) findNextReport(cursor *reportCursor, channelNumber uint32) protocol.EditedLine {
+	size := l.options.Transcript.Size()
+	isAtEnd := l.scanTranscript(max(cursor.scanOffset, l.replay.offset), size, func(offset int64, direction protocol.Direction, message protocol.Message) bool {
 		if cursor.scanOffset = offset; cursor.latest.EndOffset >= cursor.keyCount {
 			return false
 		}
@@ -169,18 +169,18 @@ func (t *completionTracker) feedInput(input protocol.Message) string {
 }
 
 // findEditedLine returns the state of the terminal of input. Unless that isRunning, a prompt reads input.
-func (m *Machine) findEditedLine(l *leg, input protocol.Message) *editedLine {
+func (l *leg) findEditedLine(input protocol.Message) *editedLine {
 	if l.editing.lines == nil {
 		l.editing.lines = map[uint32]*editedLine{}
 	}
 	line := l.editing.lines[input.Channel]
 	if line == nil {
 		line = &editedLine{}
-		line.editor.LoadHistory(m.savedHistories[input.Channel])
+		line.editor.LoadHistory(l.savedHistories[input.Channel])
 		l.editing.lines[input.Channel] = line
 	}
 	if line.isRunning && !line.isUnknown {
-		line.isRunning = m.scanTranscript(line.scanOffset, l.replay.offset, func(_ int64, direction protocol.Direction, message protocol.Message) bool {
+		line.isRunning = l.scanTranscript(line.scanOffset, l.replay.offset, func(_ int64, direction protocol.Direction, message protocol.Message) bool {
 			return direction != protocol.Output || message.Channel != input.Channel || !message.Has(protocol.End)
 		})
 		line.scanOffset, line.isUnknown = l.replay.offset, line.isRunning && string(input.Data) != "\x03"
@@ -192,8 +192,8 @@ func isApproximateOutput(output protocol.Message) bool { return output.Has(proto
 
 // hasApproximateEcho reports whether the emulator has flagged the delivered output that follows the
 // offset of l on a channel, up to the first that is no echo.
-func (m *Machine) hasApproximateEcho(l *leg, channelNumber uint32) (isApproximate bool) {
-	m.scanTranscript(l.replay.offset, m.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
+func (l *leg) hasApproximateEcho(channelNumber uint32) (isApproximate bool) {
+	l.scanTranscript(l.replay.offset, l.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
 		if direction != protocol.Output || message.Channel != channelNumber {
 			return true
 		}

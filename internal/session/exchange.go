@@ -53,8 +53,11 @@ type exchange struct {
 	hasRiskyRest, isHeadJudged bool
 }
 
-func (m *Machine) findOldestExchange(channelNumber uint32) *exchange {
-	for _, x := range m.exchanges {
+// exchangeList has the open exchanges of a session, oldest first.
+type exchangeList []*exchange
+
+func (list exchangeList) findOldestExchange(channelNumber uint32) *exchange {
+	for _, x := range list {
 		if x.channel == channelNumber {
 			return x
 		}
@@ -62,8 +65,8 @@ func (m *Machine) findOldestExchange(channelNumber uint32) *exchange {
 	return nil
 }
 
-func (m *Machine) findNewestExchange(channelNumber uint32) *exchange {
-	for _, x := range slices.Backward(m.exchanges) {
+func (list exchangeList) findNewestExchange(channelNumber uint32) *exchange {
+	for _, x := range slices.Backward(list) {
 		if x.channel == channelNumber {
 			return x
 		}
@@ -74,7 +77,7 @@ func (m *Machine) findNewestExchange(channelNumber uint32) *exchange {
 // joinExchange returns the exchange of input, which is nil for a Continue input
 // on an idle channel.
 func (m *Machine) joinExchange(input protocol.Message) *exchange {
-	x := m.findNewestExchange(input.Channel)
+	x := m.exchanges.findNewestExchange(input.Channel)
 	continued := input.Has(protocol.Continue)
 	if continued && (x == nil || !input.Has(protocol.Submit)) {
 		return x
@@ -130,7 +133,7 @@ func (m *Machine) deliverOutputs() {
 
 // deliverNextOutput delivers the oldest output of c, unless that has to wait.
 func (m *Machine) deliverNextOutput(c *channel) (isDelivered bool) {
-	x := m.findOldestExchange(c.number)
+	x := m.exchanges.findOldestExchange(c.number)
 	if x == nil {
 		if len(m.exchanges) >= pipelineLimit+channelLimit {
 			m.beginClose("the decoy has output on too many channels")
@@ -165,7 +168,7 @@ func (x *exchange) isEcho(output protocol.Message) bool {
 func (m *Machine) inspectOutput(x *exchange, output protocol.Message) {
 	if !x.isEcho(output) && x.submitted && !x.answered {
 		x.answered = true
-		m.addVoterReplayTime(m.now - x.submitTime)
+		m.voters.addVoterReplayTime(m.now - x.submitTime)
 		if x.submitTime < x.endTime && x.endTime < m.now {
 			m.effects.ObserveOverrun(x.pacedInput, x.endTime-x.submitTime, m.now-x.submitTime)
 		}
@@ -222,8 +225,8 @@ func (m *Machine) deliverOutput(x *exchange, output protocol.Message) {
 
 	m.visit.hasWritten = m.visit.hasWritten || output.Has(protocol.Persistent)
 	m.observeOrphan(x, output)
-	m.observeScriptOutput(output)
-	m.observeTerminalOutput(x, output)
+	m.inputs.observeScriptOutput(output)
+	m.inputs.observeTerminalOutput(x, output)
 	if output.IsRefusal() {
 		m.observeRefusal(x, output)
 	}

@@ -55,7 +55,7 @@ func (m *Machine) beginFailover(err error) {
 	case m.closeReason != "":
 	case !f.isFirst:
 		f.cause, f.deadline = "decoy failed: "+err.Error(), m.now+failoverTimeout
-		m.changeRoles(roleVoter, roleReplacement)
+		m.legs.changeRoles(roleVoter, roleReplacement)
 		m.countFailure(failed)
 		if m.tier == protocol.Full && !m.isStateDetermined() {
 			m.beginClose(f.cause + "; no replay can restore the slot")
@@ -135,8 +135,8 @@ func (m *Machine) advanceFailover() {
 		if l.role != roleReplacement {
 			continue
 		}
-		m.verifyOpenExchanges(l)
-		if !m.isSynchronized(l) || !m.waitForOpenExchanges(l) {
+		l.verifyOpenExchanges()
+		if !l.isSynchronized() || !m.waitForOpenExchanges(l) {
 			continue
 		}
 		if m.checkFinalState(l); m.isStateVerified(l) {
@@ -147,7 +147,7 @@ func (m *Machine) advanceFailover() {
 	f.retry.nextTime = min(f.retry.nextTime, m.now+max(failoverRetryLimit, (m.now-m.inputs.activityTime)/16))
 	m.scheduleWakeup(f.deadline)
 	mayOpen := m.isReproducible() && f.lostCount < failureLimit
-	switch hasReplacement := m.findRole(roleReplacement) != nil; {
+	switch hasReplacement := m.legs.findRole(roleReplacement) != nil; {
 	case m.now >= f.deadline || !mayOpen && !hasReplacement && !m.escalateAfterCrashes():
 		if f.isFirst {
 			m.closeCause = CloseNoDecoy
@@ -169,7 +169,7 @@ func (m *Machine) commitFailover(replacement *leg) {
 	m.promoteFollower(replacement, event.CauseFailover, roleRetired)
 	m.repeatUndeliveredVotes()
 	if m.tier == protocol.Cheap && m.voters.targetCount > 0 {
-		m.changeRoles(roleReplacement, roleVoter)
+		m.legs.changeRoles(roleReplacement, roleVoter)
 	}
 	m.releaseFollowers(func(l *leg) bool { return l.role == roleReplacement })
 }

@@ -54,7 +54,7 @@ func (m *Machine) grantCredits() {
 		l.flow.creditRequests = slices.DeleteFunc(l.flow.creditRequests, func(number uint32) (isGranted bool) {
 			isBlocked := l == m.primary && m.closeReason == "" && m.isOutputBlocked(number) || l.isFollower() && m.isAheadOfReplay(l, number)
 			if isGranted = l.role != roleRetired && l.unsentSize < unsentSizeLimit && !isBlocked; isGranted {
-				m.sendToLeg(l, protocol.NewCredit(number))
+				l.sendMessage(protocol.NewCredit(number))
 			}
 			return isGranted
 		})
@@ -68,9 +68,9 @@ func (m *Machine) isOutputBlocked(channelNumber uint32) bool {
 // isAheadOfReplay reports whether a program of follower l has printed more than the
 // primary had at its offset, and nothing waits for the rest.
 func (m *Machine) isAheadOfReplay(l *leg, channelNumber uint32) bool {
-	c, x := l.ensureChannel(channelNumber), m.findOldestExchange(channelNumber)
+	c, x := l.ensureChannel(channelNumber), m.exchanges.findOldestExchange(channelNumber)
 	isAwaited := slices.ContainsFunc(l.replay.awaited, func(reply awaitedReply) bool { return reply.channel == c })
-	if isAwaited || m.isCaughtUp(l) && l.isVoter() && x != nil && x.vote != nil {
+	if isAwaited || l.isCaughtUp() && l.isVoter() && x != nil && x.vote != nil {
 		return false
 	}
 	leadSize := c.actual.dataSize - c.expected.dataSize
@@ -84,7 +84,7 @@ func (m *Machine) isAheadOfReplay(l *leg, channelNumber uint32) bool {
 // a program with unread output has run. That differs between an emulator and a full machine.
 func (m *Machine) racesWithBlockedProgram(input protocol.Message) bool {
 	return slices.ContainsFunc(m.primary.flow.creditRequests, func(number uint32) bool {
-		x := m.findOldestExchange(number)
+		x := m.exchanges.findOldestExchange(number)
 		return number != input.Channel && x != nil && m.effects.HasBacklog(number) && (!m.semantics.IsReadOnly(x.pacedInput) || !m.semantics.IsReadOnly(input))
 	})
 }
@@ -95,7 +95,7 @@ func (m *Machine) takeUnblockedInput() (input protocol.Message, found bool) {
 	for index, blocked := range queue.blockedChannels {
 		// A close must reach a program that never reads. The window bounds the input before it.
 		isClosed := blocked.inputs[len(blocked.inputs)-1].Kind == m.semantics.GetChannelKinds().Close
-		if next := blocked.inputs[0]; !m.isPipelineFull(next) && !m.overtakesRequest(next) && (isClosed || !m.isInputPaused(next)) {
+		if next := blocked.inputs[0]; !m.exchanges.isPipelineFull(next) && !m.overtakesRequest(next) && (isClosed || !m.isInputPaused(next)) {
 			if len(blocked.inputs) == 1 {
 				queue.blockedChannels = slices.Delete(queue.blockedChannels, index, index+1)
 			}
@@ -113,7 +113,7 @@ func (m *Machine) takeUnblockedInput() (input protocol.Message, found bool) {
 func (m *Machine) blockInput(input protocol.Message) (isBlocked bool) {
 	queue := &m.inputs
 	index := slices.IndexFunc(queue.blockedChannels, func(blocked *blockedChannel) bool { return blocked.number == input.Channel })
-	if index < 0 && !m.isPipelineFull(input) && !m.overtakesRequest(input) && !m.isInputPaused(input) {
+	if index < 0 && !m.exchanges.isPipelineFull(input) && !m.overtakesRequest(input) && !m.isInputPaused(input) {
 		return false
 	}
 	// A signal or a resize is not ordered with stdin.
@@ -133,20 +133,20 @@ func (m *Machine) isInputPaused(input protocol.Message) bool {
 	if input.Channel == 0 || !slices.Contains(m.primary.flow.pausedChannels, input.Channel) {
 		return false
 	}
-	s := m.findScript(input.Channel)
+	s := m.inputs.findScript(input.Channel)
 	return s == nil || s.phase == scriptUndelimited
 }
 
 // isPipelineFull keeps half of pipelineLimit for the channels that have no open exchange.
-func (m *Machine) isPipelineFull(input protocol.Message) bool {
-	if input.Channel == 0 || input.Has(protocol.Continue|protocol.Interactive) || len(m.exchanges) < channelPipelineLimit {
+func (list exchangeList) isPipelineFull(input protocol.Message) bool {
+	if input.Channel == 0 || input.Has(protocol.Continue|protocol.Interactive) || len(list) < channelPipelineLimit {
 		return false
 	}
 	openCount := 0
-	for _, x := range m.exchanges {
+	for _, x := range list {
 		if x.channel == input.Channel && !x.unsolicited {
 			openCount++
 		}
 	}
-	return openCount >= channelPipelineLimit || openCount > 0 && len(m.exchanges) >= pipelineLimit/2
+	return openCount >= channelPipelineLimit || openCount > 0 && len(list) >= pipelineLimit/2
 }

@@ -18,6 +18,7 @@ var ErrEarlierDivergence = errors.New("divergence")
 
 // handoffState tracks the move from the cheap tier to a full machine.
 type handoffState struct {
+	*environment
 	phase                   handoffPhase
 	holdStart, holdDeadline time.Duration
 	// heldDuration is the length of an aborted hold, until its trigger is dispatched.
@@ -46,7 +47,7 @@ func (m *Machine) PrefersWholeVM() bool { return m.handoff.prefersWholeVM }
 
 // HandleLegClaimed reports that leg id can no longer be evicted.
 func (m *Machine) HandleLegClaimed(id LegID) {
-	if l := m.findLeg(id); l != nil {
+	if l := m.legs.findLeg(id); l != nil {
 		l.lease = leaseClaimed
 	}
 }
@@ -72,12 +73,12 @@ func (m *Machine) beginHold(phase handoffPhase, trigger *rules.Trigger, command 
 		h.contest = contest{startTime: m.now, timeout: trigger.HoldTimeout / 2}
 	}
 	h.holdDeadline = max(h.holdDeadline, m.now+max(trigger.HoldTimeout, minimumTimeout))
-	m.setPhase(phase)
+	m.handoff.setPhase(phase)
 }
 
 func (m *Machine) isHandoffPossible() bool {
 	return m.pinCause == "" && len(m.handoff.divergedDecoys) < fullDivergenceLimit && m.handoff.phase != phaseFailed && !m.refusals.isUnrepeatable &&
-		(!m.visit.isStale || m.findRole(roleTarget) != nil)
+		(!m.visit.isStale || m.legs.findRole(roleTarget) != nil)
 }
 
 func (m *Machine) advanceHandoff() {
@@ -126,7 +127,7 @@ func (m *Machine) describeObstacle() string {
 }
 
 func (m *Machine) getHoldExtension() time.Duration {
-	if leader, _ := m.rankFollowers(roleTarget); leader != nil {
+	if leader, _ := m.legs.rankFollowers(roleTarget); leader != nil {
 		return m.pool.GetHoldExtension(leader.decoy)
 	}
 	return m.pool.GetHoldExtension("")
@@ -136,16 +137,16 @@ func (m *Machine) getHoldExtension() time.Duration {
 // competitor while that makes no progress.
 func (m *Machine) manageTargets() {
 	h := &m.handoff
-	switch leader, last := m.rankFollowers(roleTarget); {
+	switch leader, last := m.legs.rankFollowers(roleTarget); {
 	case m.visit.isStale:
-	case last != leader && !h.phase.isHolding() && m.isCaughtUp(leader) && !m.isSuspect(leader):
+	case last != leader && !h.phase.isHolding() && leader.isCaughtUp() && !leader.isSuspect():
 		m.closeLeg(last)
 	case leader != nil:
 		m.applyProgressRule(&h.contest, roleTarget, h.phase.isHolding())
 	case h.phase.isHolding() && m.now < h.retry.nextTime:
 		m.scheduleWakeup(h.retry.nextTime)
 	// An idle session does not retry, or evicted followers would compete for slots for ever.
-	case h.phase.isHolding() || m.findRole(roleReserved) == nil && m.needsReplay() && m.inputs.activityTime >= h.retry.nextTime:
+	case h.phase.isHolding() || m.legs.findRole(roleReserved) == nil && m.needsReplay() && m.inputs.activityTime >= h.retry.nextTime:
 		m.openFollower(roleTarget)
 	}
 }
@@ -153,14 +154,14 @@ func (m *Machine) manageTargets() {
 // advanceTarget claims and promotes target when that is due.
 func (m *Machine) advanceTarget(target *leg) {
 	phase := m.handoff.phase
-	m.claimLeg(target)
+	m.handoff.claimLeg(target)
 	// Once the hold is over, the primary answers the trigger, and the target has
 	// to match that reply too.
 	if isDue := phase.isHolding() || phase == phaseLate && (m.isAnswered() || m.visit.isYielding); !isDue || !m.mayHandOff() {
 		return
 	}
-	m.verifyOpenExchanges(target)
-	if !m.isSynchronized(target) || m.isSuspect(target) && m.hasAlternative(target) || !m.waitForOpenExchanges(target) {
+	target.verifyOpenExchanges()
+	if !target.isSynchronized() || target.isSuspect() && m.hasAlternative(target) || !m.waitForOpenExchanges(target) {
 		return
 	}
 	m.checkFinalState(target)
@@ -178,21 +179,21 @@ func (m *Machine) advanceTarget(target *leg) {
 }
 
 // claimLeg precedes any further input to l, which the claim also gives priority.
-func (m *Machine) claimLeg(l *leg) {
-	if m.handoff.phase.isPending() && l.lease == leaseSpeculative {
+func (h *handoffState) claimLeg(l *leg) {
+	if h.phase.isPending() && l.lease == leaseSpeculative {
 		l.lease = leaseClaiming
-		m.effects.ClaimLeg(l.id)
+		h.effects.ClaimLeg(l.id)
 	}
 }
 
 // hasAlternative reports whether another target exists or has yet to be tried.
 func (m *Machine) hasAlternative(target *leg) bool {
-	leader, _ := m.rankFollowers(roleTarget)
+	leader, _ := m.legs.rankFollowers(roleTarget)
 	return leader != target || m.handoff.contest.competitorCount == 0
 }
 
 func (m *Machine) commitHandoff(target *leg) {
-	m.setPhase(phaseCommitted)
+	m.handoff.setPhase(phaseCommitted)
 	m.visit.isOutdated, m.visit.isStale = false, false
 	m.speculation.executedEnd = m.options.Transcript.Size()
 	m.promoteFollower(target, event.CauseHandoff, roleRetired)
@@ -209,17 +210,17 @@ func (m *Machine) abortHandoff(cause string) {
 	if m.inputs.head.isTrigger {
 		h.heldDuration = m.now - h.holdStart
 	}
-	m.setPhase(phaseLate)
+	m.handoff.setPhase(phaseLate)
 }
 
 // failHandoff keeps the session in the cheap tier for good.
 func (m *Machine) failHandoff() {
-	m.setPhase(phaseFailed)
+	m.handoff.setPhase(phaseFailed)
 	m.releaseFollowers(func(l *leg) bool { return l.role == roleTarget })
 }
 
 func (m *Machine) handleTargetFailure(target *leg, err error) {
-	if m.findRole(roleTarget) != nil {
+	if m.legs.findRole(roleTarget) != nil {
 		return // its competitor remains
 	}
 	h := &m.handoff
@@ -235,8 +236,8 @@ func (m *Machine) handleTargetFailure(target *leg, err error) {
 	}
 }
 
-func (m *Machine) findOpenTarget() *leg {
-	if leader, _ := m.rankFollowers(roleTarget); leader != nil && leader.isOpen() {
+func (list legList) findOpenTarget() *leg {
+	if leader, _ := list.rankFollowers(roleTarget); leader != nil && leader.isOpen() {
 		return leader
 	}
 	return nil

@@ -25,7 +25,7 @@ func (m *Machine) detectHang() {
 	if m.primary == nil || m.tier == protocol.Full {
 		return
 	}
-	x, replacement := m.findSilentExchange(), m.findRole(roleReplacement)
+	x, replacement := m.findSilentExchange(), m.legs.findRole(roleReplacement)
 	switch {
 	case replacement == nil && (x == nil || x.submitOffset < m.failover.hangOffset):
 	case replacement == nil:
@@ -52,7 +52,7 @@ func (m *Machine) verifyReadOnly() bool {
 }
 
 func (m *Machine) openHangFollower() {
-	m.extendHorizon()
+	m.voters.extendHorizon()
 	if !slices.ContainsFunc(m.legs, func(l *leg) bool { return l.isVoter() && l.isOpen() && l.decoy != m.primary.decoy }) {
 		m.openFollower(roleReplacement)
 	}
@@ -68,7 +68,7 @@ func (m *Machine) replaceHungPrimary() {
 		if !l.isVoter() && l.role != roleReplacement {
 			continue
 		}
-		m.verifyOpenExchanges(l)
+		l.verifyOpenExchanges()
 		if c := l.ensureChannel(x.channel); l.isFollower() && m.isPromotable(l) && c.actual.endCount > 0 {
 			if m.scheduleWakeup(c.arrivalTime + hangMargin); m.now >= c.arrivalTime+hangMargin {
 				m.failLeg(m.primary, errPrimaryHung)
@@ -83,7 +83,9 @@ func (m *Machine) findSilentExchange() *exchange {
 	if m.primary == nil || m.tier == protocol.Full {
 		return nil
 	}
-	index := slices.IndexFunc(m.exchanges, func(x *exchange) bool { return x.submitted && !x.answered && x == m.findOldestExchange(x.channel) })
+	index := slices.IndexFunc(m.exchanges, func(x *exchange) bool {
+		return x.submitted && !x.answered && x == m.exchanges.findOldestExchange(x.channel)
+	})
 	if index < 0 || m.closeReason != "" || !m.isReproducible() || m.primary.getQueuedSize() > 0 || !m.pool.IsExternal(m.primary.decoy) {
 		return nil
 	}

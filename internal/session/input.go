@@ -18,10 +18,12 @@ const (
 
 // inputQueue holds the inputs that the primary has not been sent.
 type inputQueue struct {
-	messages []protocol.Message
-	size     int
-	head     headInput
-	scripts  []*script
+	*environment
+	liveChannels []uint32
+	messages     []protocol.Message
+	size         int
+	head         headInput
+	scripts      []*script
 	// blockedChannels holds inputs that precede the others of their channels.
 	blockedChannels []*blockedChannel
 	// hasRequests has each channel whose program has started. It is true once
@@ -115,8 +117,8 @@ func (m *Machine) isAcceptingInput() bool {
 	return m.primary != nil && m.primary.isOpen() && !m.handoff.phase.isHolding()
 }
 
-func (m *Machine) isRisky(input protocol.Message) bool {
-	return input.Has(protocol.Submit) && m.rules.IsRisky(input.Command)
+func (e *environment) isRisky(input protocol.Message) bool {
+	return input.Has(protocol.Submit) && e.rules.IsRisky(input.Command)
 }
 
 func (m *Machine) classifyInput(head *headInput) {
@@ -124,7 +126,7 @@ func (m *Machine) classifyInput(head *headInput) {
 	if head.message.Has(protocol.Submit) {
 		trigger = m.rules.ClassifyCommand(head.message.Command)
 	}
-	if trigger == nil && m.findInterrupted(head.message) != nil {
+	if trigger == nil && m.exchanges.findInterrupted(head.message) != nil {
 		trigger = m.rules.GetTypeAheadTrigger()
 	}
 	if trigger == nil && head.message.Has(protocol.Submit) && m.racesWithBlockedProgram(head.message) {
@@ -145,7 +147,7 @@ func (m *Machine) dispatchOutOfBandInputs() {
 		return
 	}
 	for _, input := range m.inputs.outOfBand {
-		m.sendToLeg(m.primary, input)
+		m.primary.sendMessage(input)
 	}
 	m.inputs.outOfBand, m.inputs.isOutOfBandFirst, m.inputs.hasSentOutOfBand = nil, false, true
 }
@@ -163,7 +165,7 @@ func (m *Machine) getDispatchTime(head *headInput) time.Duration {
 		return Never
 	}
 	dispatchTime := m.getThrottleTime(input)
-	if x := m.findInterrupted(input); x != nil {
+	if x := m.exchanges.findInterrupted(input); x != nil {
 		dispatchTime = max(dispatchTime, x.releaseTime+typeAheadTimeout)
 	}
 	return dispatchTime
@@ -172,8 +174,8 @@ func (m *Machine) getDispatchTime(head *headInput) time.Duration {
 // findInterrupted returns the running command for which input is the first
 // type-ahead, or nil. That is echoed at a position which no replay reproduces,
 // and its reply has no exchange for a vote to judge.
-func (m *Machine) findInterrupted(input protocol.Message) *exchange {
-	if x := m.findNewestExchange(input.Channel); x != nil && x.submitted && !x.readsTerminal && input.Has(protocol.Interactive) {
+func (list exchangeList) findInterrupted(input protocol.Message) *exchange {
+	if x := list.findNewestExchange(input.Channel); x != nil && x.submitted && !x.readsTerminal && input.Has(protocol.Interactive) {
 		return x
 	}
 	return nil
@@ -184,7 +186,7 @@ func (m *Machine) dispatchInput(head *headInput) {
 		m.beginScriptLine(head)
 	}
 	input := head.message
-	m.trackChannel(&input)
+	m.inputs.trackChannel(&input)
 	m.inputs.activityTime = m.now
 	m.inputs.hasRaw = m.inputs.hasRaw || input.Kind == protocol.KindRaw
 	if input.Kind == protocol.KindCloseWrite {
@@ -216,20 +218,20 @@ func (m *Machine) dispatchInput(head *headInput) {
 	}
 	m.addReplayTime(input, latency)
 	m.voters.bulkSize += len(input.Data)
-	m.followJobs(input)
+	m.voters.followJobs(input)
 	if x != nil {
 		x.isFlushed = input.Has(protocol.Flush)
 	}
 	if x != nil && x.hasRiskyRest {
-		m.extendHorizon()
+		m.voters.extendHorizon()
 	}
-	m.extendRiskyTransfer(x, input, head.isRisky)
-	if m.extendRiskyCommand(input, head.isRisky) && x != nil {
+	m.inputs.extendRiskyTransfer(x, input, head.isRisky)
+	if m.inputs.extendRiskyCommand(input, head.isRisky) && x != nil {
 		m.beginVote(x)
 	}
 }
 
 func (m *Machine) sendHalfClose() {
 	m.primary.hasHalfClose = true
-	m.sendToLeg(m.primary, protocol.Message{Kind: protocol.KindCloseWrite, Flags: protocol.Continue})
+	m.primary.sendMessage(protocol.Message{Kind: protocol.KindCloseWrite, Flags: protocol.Continue})
 }

@@ -33,7 +33,7 @@ func TestRiskyLineOfATerminalIsVotedOnUntilItsCommandEnds(t *testing.T) {
 	}{{"risky", "> ", true}, {"fi", "output\n# ", true}, {"id", "# ", false}} {
 		h.sendInput(step.line, protocol.Interactive|protocol.Submit)
 		h.advanceClock(0)
-		if actual := h.machine.findOldestExchange(0).vote != nil; actual != step.isVoted {
+		if actual := h.machine.exchanges.findOldestExchange(0).vote != nil; actual != step.isVoted {
 			t.Fatalf("the line %q has a vote: %t, expected %t", step.line, actual, step.isVoted)
 		}
 		if index == 0 {

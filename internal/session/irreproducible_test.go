@@ -55,7 +55,7 @@ func TestReplacementIsVerifiedWithAllLinesOfAScript(t *testing.T) {
 	h.machine.HandleLegClosed(h.now, 1, errDecoyCrashed)
 	h.advanceClock(0)
 	h.openLeg(2)
-	h.machine.findLeg(2).verifier = commandVerifier{h.NewVerifier()}
+	h.machine.legs.findLeg(2).verifier = commandVerifier{h.NewVerifier()}
 	h.advanceClock(0)
 	if h.printOnChannel(2, 0, "2\n", 0); h.machine.primary == nil {
 		t.Error("the replacement was not promoted")

@@ -16,6 +16,7 @@ const (
 
 // leg is one decoy connection.
 type leg struct {
+	*environment
 	id    LegID
 	role  legRole
 	lease leaseState
@@ -90,8 +91,11 @@ func (l *leg) getQueuedSize() int {
 	return size
 }
 
-func (m *Machine) findLeg(id LegID) *leg {
-	for _, l := range m.legs {
+// legList has the legs of a session that are not closed, oldest first.
+type legList []*leg
+
+func (list legList) findLeg(id LegID) *leg {
+	for _, l := range list {
 		if l.id == id {
 			return l
 		}
@@ -100,8 +104,8 @@ func (m *Machine) findLeg(id LegID) *leg {
 }
 
 // findRole returns the oldest leg in role, or nil.
-func (m *Machine) findRole(role legRole) *leg {
-	for _, l := range m.legs {
+func (list legList) findRole(role legRole) *leg {
+	for _, l := range list {
 		if l.role == role {
 			return l
 		}
@@ -109,8 +113,8 @@ func (m *Machine) findRole(role legRole) *leg {
 	return nil
 }
 
-func (m *Machine) changeRoles(from, to legRole) {
-	for _, l := range m.legs {
+func (list legList) changeRoles(from, to legRole) {
+	for _, l := range list {
 		if l.role == from {
 			l.setRole(to)
 		}
@@ -122,11 +126,11 @@ func (m *Machine) openLeg(l *leg) {
 	for _, other := range m.legs {
 		// A new connection to a straggler's decoy is not behind the late reply,
 		// but three distinct decoys come first.
-		if other.isOpen() && other.role != roleRetired && (!other.isVoter() || m.isResponsive(other) || m.countVotingDecoys() <= voterCount) {
+		if other.isOpen() && other.role != roleRetired && (!other.isVoter() || m.isResponsive(other) || m.legs.countVotingDecoys() <= voterCount) {
 			exclude = append(exclude, other.decoy)
 		}
 	}
-	l.id = m.nextLegID
+	l.environment, l.id = m.environment, m.nextLegID
 	m.nextLegID++
 	m.legs = append(m.legs, l)
 	m.effects.OpenLeg(l.id, l.tier, l.lease == leaseSpeculative, exclude)
@@ -219,20 +223,20 @@ func (m *Machine) sendInput(l *leg, input protocol.Message, isIsolated bool) {
 		input.Flags &^= protocol.Script
 	}
 	if l.tier == protocol.Full && l.isFollower() && input.Has(protocol.Interactive) {
-		input = m.reproduceEditing(l, input)
+		input = l.reproduceEditing(input)
 	}
-	m.startProbe(l, input, isIsolated)
-	m.sendToLeg(l, input)
+	l.startProbe(input, isIsolated)
+	l.sendMessage(input)
 }
 
-func (m *Machine) sendToLeg(l *leg, input protocol.Message) {
+func (l *leg) sendMessage(input protocol.Message) {
 	if l.verifier != nil && !input.IsStateMessage() {
 		fields := input.Fields
 		input = l.verifier.TranslateInput(input)
 		input.Fields = fields
 	}
 	l.unsentSize += input.Size()
-	m.effects.Send(l.id, input)
+	l.effects.Send(l.id, input)
 }
 
 // backoff spaces the attempts to open a follower. The first retry is immediate.

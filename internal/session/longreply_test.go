@@ -22,7 +22,7 @@ func TestReplayContinuesPastOutputThatAFilterHasBuffered(t *testing.T) {
 	id := h.machine.nextLegID - 1
 	h.openLeg(id)
 	h.printOnChannel(id, 0, strings.Repeat("x", typedComparisonLimit-100), 0)
-	if h.advanceClock(time.Second); !h.machine.isCaughtUp(h.machine.findLeg(id)) {
+	if h.advanceClock(time.Second); !h.machine.legs.findLeg(id).isCaughtUp() {
 		t.Fatal("the follower lacks the input that flushes its last 100 bytes")
 	}
 	if h.machine.primary != nil {

@@ -29,7 +29,7 @@ type Machine struct {
 	*environment
 
 	tier      protocol.Tier
-	legs      []*leg
+	legs      legList
 	primary   *leg // nil during a failover
 	nextLegID LegID
 	// hasAttached is set once the first primary has reached a decoy.
@@ -42,9 +42,8 @@ type Machine struct {
 	repliedOffset int64
 
 	inputs          inputQueue
-	exchanges       []*exchange // open, oldest first
+	exchanges       exchangeList
 	undeliveredSize int
-	liveChannels    []uint32
 	// deliveryIndex is that of the primary's channel whose output is delivered next.
 	deliveryIndex int
 
@@ -70,8 +69,10 @@ type Machine struct {
 
 func newMachine(options Options) *Machine {
 	shared := newEnvironment(options)
-	m := &Machine{environment: shared, tier: protocol.Cheap}
-	return m
+	return &Machine{
+		environment: shared, tier: protocol.Cheap,
+		inputs: inputQueue{environment: shared}, handoff: handoffState{environment: shared}, voters: voterState{environment: shared}, refusals: refusalState{environment: shared},
+	}
 }
 
 // New returns a machine that has asked for its first primary.
@@ -93,7 +94,7 @@ func (m *Machine) Advance(now time.Duration) time.Duration {
 		return Never
 	}
 	m.observeVisit()
-	m.observeVoteDeadlines(now)
+	m.exchanges.observeVoteDeadlines(now)
 	undeliveredSize := m.undeliveredSize
 	for m.changed = true; m.changed && !m.finished; {
 		m.changed, m.deadline = false, Never
@@ -133,15 +134,15 @@ func (m *Machine) Advance(now time.Duration) time.Duration {
 }
 
 // scheduleWakeup makes Advance run again at wakeTime, unless that has passed.
-func (m *Machine) scheduleWakeup(wakeTime time.Duration) {
-	if wakeTime > m.now {
-		m.deadline = min(m.deadline, wakeTime)
+func (e *environment) scheduleWakeup(wakeTime time.Duration) {
+	if wakeTime > e.now {
+		e.deadline = min(e.deadline, wakeTime)
 	}
 }
 
 // HandleLegOpened reports that leg id has reached the decoy decoyName.
 func (m *Machine) HandleLegOpened(id LegID, decoyName string) {
-	l := m.findLeg(id)
+	l := m.legs.findLeg(id)
 	if l == nil {
 		return
 	}
@@ -154,7 +155,7 @@ func (m *Machine) HandleLegOpened(id LegID, decoyName string) {
 
 // HandleOutput reports output that leg id produced at now.
 func (m *Machine) HandleOutput(now time.Duration, id LegID, output protocol.Message) {
-	l := m.findLeg(id)
+	l := m.legs.findLeg(id)
 	if l == nil || l.role == roleRetired || m.handleFlowControl(l, output) {
 		return
 	}
@@ -173,10 +174,10 @@ func (m *Machine) HandleOutput(now time.Duration, id LegID, output protocol.Mess
 		m.failLeg(l, fmt.Errorf("the decoy has output on %d channels", len(l.channels)))
 		return
 	}
-	m.observeVoteDeadlines(now)
+	m.exchanges.observeVoteDeadlines(now)
 	output, l.replay.progressTime = l.convertBoundary(output), now
 	m.speculation.hasUnsupported = m.speculation.hasUnsupported || output.Has(protocol.Unsupported)
-	m.finishProbe(now, l, output)
+	l.finishProbe(now, output)
 	c := l.ensureChannel(output.Channel)
 	c.actual.pushMessage(output)
 	c.arrivalTime = now
@@ -189,7 +190,7 @@ func (m *Machine) HandleOutput(now time.Duration, id LegID, output protocol.Mess
 // decoy ended the conversation; any other is a failure.
 func (m *Machine) HandleLegClosed(now time.Duration, id LegID, err error) {
 	m.now = now
-	switch l := m.findLeg(id); {
+	switch l := m.legs.findLeg(id); {
 	case l == nil || l.role == roleRetired:
 	case errors.Is(err, io.EOF) && l.isOpen():
 		l.ended = true
@@ -200,7 +201,7 @@ func (m *Machine) HandleLegClosed(now time.Duration, id LegID, err error) {
 
 // HandleSent reports that messages with a total Size of size were written to leg id.
 func (m *Machine) HandleSent(id LegID, size int) {
-	if l := m.findLeg(id); l != nil {
+	if l := m.legs.findLeg(id); l != nil {
 		l.unsentSize -= size
 	}
 }
@@ -217,11 +218,11 @@ func (m *Machine) HandleDisconnect(now time.Duration, reason string) {
 
 // IsOutputQueueFull reports whether the caller must stop reading from leg id.
 func (m *Machine) IsOutputQueueFull(id LegID) bool {
-	l := m.findLeg(id)
+	l := m.legs.findLeg(id)
 	if l == nil {
 		return false
 	}
-	if l == m.primary && !m.isVoting() {
+	if l == m.primary && !m.exchanges.isVoting() {
 		isLogFull := l.deltas.size+m.visit.status.QueuedSize >= 2*appendWindow && m.tier == protocol.Cheap
 		return isLogFull || l.getQueuedSize() >= 2*sendWindow && m.closeReason == ""
 	}
@@ -255,9 +256,9 @@ func (m *Machine) appendEntry(direction protocol.Direction, message protocol.Mes
 
 // scanTranscript reports whether it could read all entries between two offsets, and accept returned true for each.
 // It omits deltas and quotas.
-func (m *Machine) scanTranscript(startOffset, endOffset int64, accept func(offset int64, direction protocol.Direction, message protocol.Message) bool) bool {
+func (e *environment) scanTranscript(startOffset, endOffset int64, accept func(offset int64, direction protocol.Direction, message protocol.Message) bool) bool {
 	for offset := startOffset; offset < endOffset; {
-		entry, nextOffset, err := m.options.Transcript.Read(offset)
+		entry, nextOffset, err := e.options.Transcript.Read(offset)
 		if err != nil || !entry.Message.IsStateMessage() && !accept(offset, entry.Direction, entry.Message) {
 			return false
 		}

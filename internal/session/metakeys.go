@@ -55,8 +55,8 @@ func (f *metaKeyFinder) replaceKeys(keys []byte) []byte {
 
 // hasSingleByteEcho reports whether the next non-ASCII echo after the offset of l is
 // that of an emulator's prompt in a single-byte locale.
-func (m *Machine) hasSingleByteEcho(l *leg, channelNumber uint32) (found bool) {
-	m.scanTranscript(l.replay.offset, m.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
+func (l *leg) hasSingleByteEcho(channelNumber uint32) (found bool) {
+	l.scanTranscript(l.replay.offset, l.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
 		if direction != protocol.Output || message.Channel != channelNumber {
 			return true
 		}

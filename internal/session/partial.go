@@ -14,7 +14,7 @@ const partialComparisonLimit = 64 << 10
 
 // verifyPartialReply verifies the delivered part of an open exchange, and
 // discards it on both sides if it matches.
-func (m *Machine) verifyPartialReply(l *leg, c *channel) {
+func (l *leg) verifyPartialReply(c *channel) {
 	if found := l.replay.mismatch; found != nil && found.channel == c {
 		l.replay.mismatch = nil
 	}
@@ -27,18 +27,18 @@ func (m *Machine) verifyPartialReply(l *leg, c *channel) {
 		return
 	}
 	if c.actual.endCount == 0 {
-		m.compareReply(l, c)
+		l.compareReply(c)
 	}
 	if c.expected.size > partialComparisonLimit && c.actual.dataSize > c.expected.dataSize-partialComparisonLimit {
-		m.verifyLeadingLines(l, c, c.expected.messages)
+		l.verifyLeadingLines(c, c.expected.messages)
 		c.trimExpected()
 	}
-	m.verifyDeliveredLines(l, c)
+	l.verifyDeliveredLines(c)
 }
 
 // verifyLeadingLines discards the whole lines of prefix, the start of a long
 // expected reply, on both sides if they match.
-func (m *Machine) verifyLeadingLines(l *leg, c *channel, prefix []protocol.Message) {
+func (l *leg) verifyLeadingLines(c *channel, prefix []protocol.Message) {
 	if c.lacksFrames(prefix) {
 		return
 	}
@@ -49,7 +49,7 @@ func (m *Machine) verifyLeadingLines(l *leg, c *channel, prefix []protocol.Messa
 	}
 	command := c.getCommand()
 	expected, expectedRest, _ := c.expected.splitLines(counts)
-	if divergence := m.compareMessages(l, c, expected, actual); divergence != nil {
+	if divergence := l.compareMessages(c, expected, actual); divergence != nil {
 		l.replay.mismatch = &mismatch{c, divergence}
 		return
 	}
@@ -79,7 +79,7 @@ func (c *channel) restoreCommand(command string) {
 
 // verifyDeliveredLines handles a follower that is ahead of the attacker. Whole
 // lines may differ in typed fields; an unfinished one must match exactly.
-func (m *Machine) verifyDeliveredLines(l *leg, c *channel) {
+func (l *leg) verifyDeliveredLines(c *channel) {
 	counts := c.countExpectedLines()
 	if len(counts) == 0 {
 		return
@@ -90,7 +90,7 @@ func (m *Machine) verifyDeliveredLines(l *leg, c *channel) {
 	if !hasRest {
 		return
 	}
-	divergence := m.compareMessages(l, c, expected, actual)
+	divergence := l.compareMessages(c, expected, actual)
 	if divergence != nil {
 		l.replay.mismatch = &mismatch{c, divergence}
 		return
@@ -101,7 +101,7 @@ func (m *Machine) verifyDeliveredLines(l *leg, c *channel) {
 
 // learnIdentifiers compares the delivered parts of open exchanges, because input
 // may use an identifier from one. It reports false if l has yet to produce them.
-func (m *Machine) learnIdentifiers(l *leg, input protocol.Message) bool {
+func (l *leg) learnIdentifiers(input protocol.Message) bool {
 	// A script without boundaries is one exchange, so its output is also discarded here.
 	own := l.ensureChannel(input.Channel)
 	if input.Has(protocol.Continue) && own.expected.endCount == 0 {
@@ -109,7 +109,7 @@ func (m *Machine) learnIdentifiers(l *leg, input protocol.Message) bool {
 		if !own.expected.isEmpty() && !input.Has(protocol.Script|protocol.Stream) && !l.replay.isFlushed {
 			return true
 		}
-		m.verifyPartialReply(l, own)
+		l.verifyPartialReply(own)
 		if !own.expected.isEmpty() {
 			return false
 		}
@@ -128,7 +128,7 @@ func (m *Machine) learnIdentifiers(l *leg, input protocol.Message) bool {
 			}
 			// The verdict is left to the comparison of the whole reply.
 			expected, _, _ := c.expected.splitLines(counts)
-			m.compareMessages(l, c, expected, actual)
+			l.compareMessages(c, expected, actual)
 		}
 		c.hasNewText = false
 	}

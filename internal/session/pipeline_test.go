@@ -23,7 +23,7 @@ func TestReplayedPipelineWaitsOnlyForFlushedReplies(t *testing.T) {
 		id := h.machine.nextLegID - 1
 		h.openLeg(id)
 		h.advanceClock(0)
-		if isSent := h.machine.isCaughtUp(h.machine.findLeg(id)); isSent != (flags == 0) {
+		if isSent := h.machine.legs.findLeg(id).isCaughtUp(); isSent != (flags == 0) {
 			t.Errorf("after the flags %d, the second command is sent before the first reply: %t", flags, isSent)
 		}
 	}

@@ -22,14 +22,14 @@ type latencyProbe struct {
 
 // startProbe is called before input is sent to l. isIsolated reports that no
 // other exchange is open.
-func (m *Machine) startProbe(l *leg, input protocol.Message, isIsolated bool) {
+func (l *leg) startProbe(input protocol.Message, isIsolated bool) {
 	if probe := &l.probe; l.tier == protocol.Full && isTimed(input) && probe.liveCount < liveObservationLimit {
-		probe.active, probe.input, probe.sendTime, probe.textTime = isIsolated, input, m.now, 0
+		probe.active, probe.input, probe.sendTime, probe.textTime = isIsolated, input, l.now, 0
 	}
 }
 
 // finishProbe reports the latency at the first echo or the end of the reply.
-func (m *Machine) finishProbe(now time.Duration, l *leg, output protocol.Message) {
+func (l *leg) finishProbe(now time.Duration, output protocol.Message) {
 	probe := &l.probe
 	if !probe.active || output.Channel != probe.input.Channel {
 		return
@@ -40,13 +40,13 @@ func (m *Machine) finishProbe(now time.Duration, l *leg, output protocol.Message
 	if !output.Has(protocol.End) && !isKeystroke(probe.input) {
 		return
 	}
-	isLive := l == m.primary
+	isLive := l.role == rolePrimary
 	if isLive {
 		probe.liveCount++
 	} else if probe.textTime > 0 {
-		m.effects.ObserveLead(l.id, probe.input, now-probe.textTime)
+		l.effects.ObserveLead(l.id, probe.input, now-probe.textTime)
 	}
-	m.effects.ObserveLatency(l.id, probe.input, now-probe.sendTime, isLive)
+	l.effects.ObserveLatency(l.id, probe.input, now-probe.sendTime, isLive)
 	probe.active, probe.input = false, protocol.Message{}
 }
 

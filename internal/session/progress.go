@@ -29,8 +29,8 @@ type contest struct {
 	timeout time.Duration
 }
 
-func (m *Machine) isSuspect(l *leg) bool {
-	return l.tier == protocol.Full && l.isOpen() && m.pool.IsSuspect(l.decoy)
+func (l *leg) isSuspect() bool {
+	return l.tier == protocol.Full && l.isOpen() && l.pool.IsSuspect(l.decoy)
 }
 
 // getStallTime returns when l will have made no progress for timeout.
@@ -45,23 +45,23 @@ func (l *leg) getReplayDeadline(timeout time.Duration) time.Duration {
 
 // rankFollowers returns the followers in role that are the most and the least
 // likely to catch up first, or nil if there is none.
-func (m *Machine) rankFollowers(role legRole) (leader, last *leg) {
-	for _, l := range m.legs {
+func (list legList) rankFollowers(role legRole) (leader, last *leg) {
+	for _, l := range list {
 		if l.role != role {
 			continue
 		}
-		if leader == nil || m.isAhead(l, leader) {
+		if leader == nil || l.isAhead(leader) {
 			leader = l
 		}
-		if last == nil || !m.isAhead(l, last) {
+		if last == nil || !l.isAhead(last) {
 			last = l
 		}
 	}
 	return leader, last
 }
 
-func (m *Machine) isAhead(l, other *leg) bool {
-	if isSuspect := m.isSuspect(l); isSuspect != m.isSuspect(other) {
+func (l *leg) isAhead(other *leg) bool {
+	if isSuspect := l.isSuspect(); isSuspect != other.isSuspect() {
 		return !isSuspect
 	}
 	return l.replay.offset > other.replay.offset
@@ -71,8 +71,8 @@ func (m *Machine) isAhead(l, other *leg) bool {
 // It replaces the previous competitor, and doubles the timeout. Unless the
 // attacker isWaiting, only a follower on a suspect host counts as stalled.
 func (m *Machine) applyProgressRule(c *contest, role legRole, isWaiting bool) {
-	leader, last := m.rankFollowers(role)
-	if leader == nil || !isWaiting && (!m.isSuspect(leader) || m.pool.IsOverloaded()) {
+	leader, last := m.legs.rankFollowers(role)
+	if leader == nil || !isWaiting && (!leader.isSuspect() || m.pool.IsOverloaded()) {
 		return
 	}
 	if openTime := m.getCompetitorTime(c, leader); m.now < openTime {
@@ -93,7 +93,7 @@ func (m *Machine) applyProgressRule(c *contest, role legRole, isWaiting bool) {
 
 // getCompetitorTime returns when all followers in the role of leader will have stalled.
 func (m *Machine) getCompetitorTime(c *contest, leader *leg) time.Duration {
-	if c.competitorCount == 0 && m.isSuspect(leader) {
+	if c.competitorCount == 0 && leader.isSuspect() {
 		return m.now
 	}
 	timeout := cheapStallTimeout
@@ -107,7 +107,7 @@ func (m *Machine) getCompetitorTime(c *contest, leader *leg) time.Duration {
 	openTime := c.startTime + factor*timeout
 	for _, l := range m.legs {
 		switch {
-		case l.role != leader.role || m.isSuspect(l):
+		case l.role != leader.role || l.isSuspect():
 		case !l.isOpen(): // the pool hedges a slow open itself
 			return Never
 		default:

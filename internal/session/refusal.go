@@ -14,6 +14,7 @@ import (
 const substituteSizeLimit = 1 << 20
 
 type refusalState struct {
+	*environment
 	// substitutes holds inputs by the transcript offset of those that they replace.
 	substitutes map[int64]protocol.Message
 	size        int
@@ -32,12 +33,12 @@ type refusedInputs struct {
 }
 
 // buildSubstitutes returns no substitutes if a replay cannot repeat refusal.
-func (m *Machine) buildSubstitutes(x *exchange, refusal protocol.Message) (refusedInputs, []protocol.Message) {
-	refused := m.selectRefusedInputs(x, refusal)
-	if len(refused.inputs) == 0 || m.refusals.size >= substituteSizeLimit {
+func (r *refusalState) buildSubstitutes(x *exchange, refusal protocol.Message, hasTypeAhead bool) (refusedInputs, []protocol.Message) {
+	refused := r.selectRefusedInputs(x, refusal, hasTypeAhead)
+	if len(refused.inputs) == 0 || r.size >= substituteSizeLimit {
 		return refused, nil
 	}
-	return refused, m.semantics.BuildSubstitutes(refused.inputs, refusal)
+	return refused, r.semantics.BuildSubstitutes(refused.inputs, refusal)
 }
 
 // observeRefusal is given each delivered refusal.
@@ -46,7 +47,7 @@ func (m *Machine) observeRefusal(x *exchange, refusal protocol.Message) {
 	if m.tier == protocol.Full || m.pinCause != "" || r.isUnrepeatable {
 		return
 	}
-	refused, substitutes := m.buildSubstitutes(x, refusal)
+	refused, substitutes := m.refusals.buildSubstitutes(x, refusal, m.inputs.hasTypeAhead)
 	if substitutes == nil {
 		m.markUnrepeatable()
 		return
@@ -70,13 +71,13 @@ func (m *Machine) markUnrepeatable() {
 
 // selectRefusedInputs returns the first input of x, or else the lines of the shell
 // command that refusal names.
-func (m *Machine) selectRefusedInputs(x *exchange, refusal protocol.Message) refusedInputs {
+func (r *refusalState) selectRefusedInputs(x *exchange, refusal protocol.Message, hasTypeAhead bool) refusedInputs {
 	description := refusal.Command
 	if description == "" && !x.hasInput {
 		return refusedInputs{}
 	}
 	if description == "" {
-		entry, _, err := m.options.Transcript.Read(x.inputOffset)
+		entry, _, err := r.options.Transcript.Read(x.inputOffset)
 		if err != nil {
 			return refusedInputs{}
 		}
@@ -86,15 +87,15 @@ func (m *Machine) selectRefusedInputs(x *exchange, refusal protocol.Message) ref
 	command := completed + rest
 	var matches []refusedInputs
 	if x.hasInput {
-		matches = m.findCommand(x.channel, x.inputOffset, command, 0)
+		matches = r.findCommand(x.channel, x.inputOffset, command, 0)
 	}
-	if keyOffset := protocol.GetRefusedKeyOffset(refusal); keyOffset > 0 && (len(matches) == 0 || m.inputs.hasTypeAhead) {
-		if reported := m.findCommand(x.channel, 0, command, keyOffset); len(reported) > 0 {
+	if keyOffset := protocol.GetRefusedKeyOffset(refusal); keyOffset > 0 && (len(matches) == 0 || hasTypeAhead) {
+		if reported := r.findCommand(x.channel, 0, command, keyOffset); len(reported) > 0 {
 			matches = reported
 		}
 	}
 	if len(matches) == 0 { // The command began, or was typed ahead, in an earlier exchange.
-		matches = m.findCommand(x.channel, 0, command, 0)
+		matches = r.findCommand(x.channel, 0, command, 0)
 		matches = matches[max(len(matches)-1, 0):]
 	}
 	// Equal lines of one batch cannot be told apart, so all of them must be refused. On a terminal,
@@ -111,14 +112,14 @@ func (m *Machine) selectRefusedInputs(x *exchange, refusal protocol.Message) ref
 
 // findCommand returns each run of a channel's lines, from startOffset on, that forms
 // command and has no substitute. Unless keyOffset is 0, the run must end after that many keys.
-func (m *Machine) findCommand(channelNumber uint32, startOffset int64, command string, keyOffset int64) (matches []refusedInputs) {
+func (r *refusalState) findCommand(channelNumber uint32, startOffset int64, command string, keyOffset int64) (matches []refusedInputs) {
 	var window refusedInputs
 	var texts []string // The lines of window, as the emulator has read them.
 	var tracker completionTracker
-	tracker.editor.LoadHistory(m.savedHistories[channelNumber])
+	tracker.editor.LoadHistory(r.savedHistories[channelNumber])
 	var keyCount int64
 	lines := strings.Split(command, "\n")
-	isComplete := m.scanTranscript(startOffset, m.options.Transcript.Size(), func(offset int64, direction protocol.Direction, input protocol.Message) bool {
+	isComplete := r.scanTranscript(startOffset, r.options.Transcript.Size(), func(offset int64, direction protocol.Direction, input protocol.Message) bool {
 		if direction != protocol.Input || input.Channel != channelNumber {
 			return true
 		}
@@ -126,7 +127,7 @@ func (m *Machine) findCommand(channelNumber uint32, startOffset int64, command s
 		if input.Has(protocol.Interactive) {
 			keyCount += int64(len(input.Data))
 		}
-		if _, isReplaced := m.refusals.substitutes[offset]; isReplaced || !input.Has(protocol.Submit) {
+		if _, isReplaced := r.substitutes[offset]; isReplaced || !input.Has(protocol.Submit) {
 			return true
 		}
 		if input.Command == command || slices.Contains(lines, input.Command) { // A running command, unlike a prompt, reads a Tab as text.
@@ -153,26 +154,26 @@ func (m *Machine) findCommand(channelNumber uint32, startOffset int64, command s
 }
 
 // getReplayedInput returns what l is sent for input, the entry at its offset.
-func (m *Machine) getReplayedInput(l *leg, input protocol.Message) protocol.Message {
-	if substitute, found := m.refusals.substitutes[l.replay.offset]; found && l.tier == protocol.Full {
+func (r *refusalState) getReplayedInput(l *leg, input protocol.Message) protocol.Message {
+	if substitute, found := r.substitutes[l.replay.offset]; found && l.tier == protocol.Full {
 		return substitute
 	}
 	return input
 }
 
 // removeRefusedPart returns input, the entry at offset, with a Command that has only what a full machine runs of it.
-func (m *Machine) removeRefusedPart(offset int64, input protocol.Message) (executed protocol.Message, isWhollyRefused bool) {
-	if _, isSubstitute := m.refusals.substitutes[offset]; !isSubstitute {
+func (r *refusalState) removeRefusedPart(offset int64, input protocol.Message) (executed protocol.Message, isWhollyRefused bool) {
+	if _, isSubstitute := r.substitutes[offset]; !isSubstitute {
 		return input, false
 	}
-	completed := m.refusals.completedParts[offset]
+	completed := r.completedParts[offset]
 	input.Command = completed + ":"
 	return input, completed == ""
 }
 
 // convertSubstituteError returns actual with the refusal in place of the error of its substitute.
-func (m *Machine) convertSubstituteError(l *leg, expected, actual []protocol.Message) []protocol.Message {
-	if l.tier == protocol.Full && len(expected) > 0 && len(actual) > 0 && expected[0].IsRefusal() && m.semantics.IsSubstituteError(actual[0]) {
+func (l *leg) convertSubstituteError(expected, actual []protocol.Message) []protocol.Message {
+	if l.tier == protocol.Full && len(expected) > 0 && len(actual) > 0 && expected[0].IsRefusal() && l.semantics.IsSubstituteError(actual[0]) {
 		actual = slices.Clone(actual)
 		actual[0].Data = expected[0].Data
 	}

@@ -70,7 +70,7 @@ type mismatch struct {
 func (m *Machine) replayFollowers() {
 	for _, l := range m.legs {
 		if l.isFollower() && l.isOpen() && l.role != roleReserved {
-			m.claimLeg(l)
+			m.handoff.claimLeg(l)
 			m.verifyDeltas(l)
 			m.replayTranscript(l)
 		}
@@ -119,7 +119,7 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 		}
 		entry.Message = message
 		scriptLines := l.replay.ensureProgress(message.Channel).scriptLines
-		if !m.waitForSleep(l, entry) {
+		if !l.waitForSleep(entry, m.hasDiverged()) {
 			return false
 		}
 		hasSleep := l.replay.ensureProgress(message.Channel).maySleep
@@ -150,12 +150,12 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 		m.releaseFollower(l)
 		return false
 	}
-	isReached := m.waitForProgress(l, entry)
+	isReached := l.waitForProgress(entry, m.hasDiverged())
 	if !isReached {
 		return false
 	}
 	if message.Has(protocol.Submit) {
-		isLearned := m.learnIdentifiers(l, message)
+		isLearned := l.learnIdentifiers(message)
 		if !isLearned {
 			return false
 		}
@@ -176,9 +176,9 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 		}
 	}
 	m.checkIdleState(l, entry)
-	m.trackInput(l, entry)
+	l.trackInput(entry, m.tier, m.hasDiverged())
 	l.replay.isFlushed = message.Has(protocol.Flush)
-	message = m.getReplayedInput(l, message)
+	message = m.refusals.getReplayedInput(l, message)
 	// An emulator also runs its background jobs by that time.
 	if l.tier == protocol.Full || m.now-entry.Time > reportedLag || l.isSynchronous && m.voters.jobEndTime > 0 {
 		protocol.SetOriginalTime(&message, entry.Time)
@@ -202,7 +202,7 @@ func (m *Machine) verifyReplies(l *leg) *verify.Divergence {
 			oldest.channel.dropUnreadOutput()
 		}
 		l.acceptEarlyEnd(oldest.channel)
-		verified, divergence := m.verifyAwaited(l, oldest.channel)
+		verified, divergence := l.verifyAwaited(oldest.channel)
 		if !verified {
 			return divergence
 		}
@@ -220,16 +220,16 @@ func (m *Machine) verifyReplies(l *leg) *verify.Divergence {
 }
 
 // verifyAwaited compares the awaited channel once it has enough output.
-func (m *Machine) verifyAwaited(l *leg, c *channel) (bool, *verify.Divergence) {
+func (l *leg) verifyAwaited(c *channel) (bool, *verify.Divergence) {
 	switch {
 	case c.expected.endCount > 0 && c.actual.endCount > 0:
-		divergence := m.compareReply(l, c)
+		divergence := l.compareReply(c)
 		if divergence == nil {
 			l.replay.verifiedCount++
 		}
 		return divergence == nil, divergence
 	case c.expected.endCount == 0:
-		if c.trimExpected(); m.trimFlushedOutput(l, c) {
+		if c.trimExpected(); l.trimFlushedOutput(c) {
 			return true, nil
 		}
 	}
@@ -252,7 +252,7 @@ func (c *channel) trimExpected() {
 
 // trimFlushedOutput discards the matching start of a long open reply, and reports whether
 // the rest is short. A filter may buffer that rest until it gets its next input.
-func (m *Machine) trimFlushedOutput(l *leg, c *channel) bool {
+func (l *leg) trimFlushedOutput(c *channel) bool {
 	const bufferedSize = typedComparisonLimit / 2
 	if c.expected.size > typedComparisonLimit {
 		count := len(c.expected.messages)
@@ -264,7 +264,7 @@ func (m *Machine) trimFlushedOutput(l *leg, c *channel) bool {
 			c.expected.dropMessages(count)
 			c.restoreCommand(command)
 		} else {
-			m.verifyLeadingLines(l, c, flushed.messages)
+			l.verifyLeadingLines(c, flushed.messages)
 		}
 	}
 	return c.expected.size <= typedComparisonLimit
@@ -287,9 +287,9 @@ func (c *channel) getCommand() string {
 }
 
 // compareReply verifies the oldest reply on c, and discards it if it matches.
-func (m *Machine) compareReply(l *leg, c *channel) *verify.Divergence {
+func (l *leg) compareReply(c *channel) *verify.Divergence {
 	actual := c.actual.getFirstReply()
-	divergence := m.compareMessages(l, c, c.expected.getFirstReply(), actual)
+	divergence := l.compareMessages(c, c.expected.getFirstReply(), actual)
 	if divergence == nil {
 		c.actual.dropMessages(len(actual))
 		c.dropExpected()
@@ -297,13 +297,13 @@ func (m *Machine) compareReply(l *leg, c *channel) *verify.Divergence {
 	return divergence
 }
 
-func (m *Machine) compareMessages(l *leg, c *channel, expected, actual []protocol.Message) *verify.Divergence {
+func (l *leg) compareMessages(c *channel, expected, actual []protocol.Message) *verify.Divergence {
 	deliveryTime := c.expectedTime
 	if c.expected.endCount > 0 {
 		deliveryTime = l.replay.awaited[0].deliveryTime
 	}
-	actual = m.convertSubstituteError(l, expected, actual)
-	compared := verify.Exchange{Command: c.getCommand(), Expected: expected, Actual: actual, Lag: m.now - deliveryTime}
+	actual = l.convertSubstituteError(expected, actual)
+	compared := verify.Exchange{Command: c.getCommand(), Expected: expected, Actual: actual, Lag: l.now - deliveryTime}
 	divergence := l.verifier.Compare(compared)
 	if divergence != nil && len(c.scriptLines) > 0 {
 		compared.Command = string(c.scriptLines)
@@ -313,28 +313,28 @@ func (m *Machine) compareMessages(l *leg, c *channel, expected, actual []protoco
 }
 
 // isCaughtUp reports whether follower l has been sent every input.
-func (m *Machine) isCaughtUp(l *leg) bool {
-	return l.isOpen() && !l.replay.isAwaiting() && l.replay.offset == m.options.Transcript.Size()
+func (l *leg) isCaughtUp() bool {
+	return l.isOpen() && !l.replay.isAwaiting() && l.replay.offset == l.options.Transcript.Size()
 }
 
 // verifyOpenExchanges verifies what has been delivered of unfinished replies, if
 // l is caught up. It precedes a promotion, since whole replies compare better.
-func (m *Machine) verifyOpenExchanges(l *leg) {
-	if !m.isCaughtUp(l) {
+func (l *leg) verifyOpenExchanges() {
+	if !l.isCaughtUp() {
 		return
 	}
 	for _, c := range l.channels {
-		m.verifyPartialReply(l, c)
+		l.verifyPartialReply(c)
 	}
 }
 
 // isSynchronized reports whether the queued output of follower l is exactly what the attacker has not been sent.
-func (m *Machine) isSynchronized(l *leg) bool {
-	return m.isCaughtUp(l) && !slices.ContainsFunc(l.channels, func(c *channel) bool { return !c.expected.isEmpty() })
+func (l *leg) isSynchronized() bool {
+	return l.isCaughtUp() && !slices.ContainsFunc(l.channels, func(c *channel) bool { return !c.expected.isEmpty() })
 }
 
 // isPromotable reports whether follower l satisfies the package's invariant.
-func (m *Machine) isPromotable(l *leg) bool { return m.isSynchronized(l) && m.isStateVerified(l) }
+func (m *Machine) isPromotable(l *leg) bool { return l.isSynchronized() && m.isStateVerified(l) }
 
 func (m *Machine) dropDivergedFollower(l *leg, found *mismatch) {
 	c, divergence := found.channel, found.divergence

@@ -7,11 +7,11 @@ import (
 )
 
 // extendRiskyTransfer has the file accesses that follow a risky command judged too. x may be nil.
-func (m *Machine) extendRiskyTransfer(x *exchange, input protocol.Message, isRisky bool) {
-	channels := &m.inputs.riskyTransfers
+func (q *inputQueue) extendRiskyTransfer(x *exchange, input protocol.Message, isRisky bool) {
+	channels := &q.riskyTransfers
 	switch {
 	case input.Has(protocol.Submit):
-		*channels = slices.DeleteFunc(*channels, func(number uint32) bool { return number == input.Channel || !slices.Contains(m.liveChannels, number) })
+		*channels = slices.DeleteFunc(*channels, func(number uint32) bool { return number == input.Channel || !slices.Contains(q.liveChannels, number) })
 		if isRisky {
 			*channels = append(*channels, input.Channel)
 		}

@@ -94,9 +94,9 @@ func (p handoffPhase) isHolding() bool { return p == phaseHoldingTrigger || p ==
 // isPending reports whether the session has escalated and can still be handed off.
 func (p handoffPhase) isPending() bool { return p.isHolding() || p == phaseLate }
 
-func (m *Machine) setPhase(phase handoffPhase) {
-	if !slices.Contains(phaseTransitions[m.handoff.phase], phase) {
-		panic(fmt.Sprintf("the handoff phase %q cannot follow %q", phase, m.handoff.phase))
+func (h *handoffState) setPhase(phase handoffPhase) {
+	if !slices.Contains(phaseTransitions[h.phase], phase) {
+		panic(fmt.Sprintf("the handoff phase %q cannot follow %q", phase, h.phase))
 	}
-	m.handoff.phase, m.changed = phase, true
+	h.phase, h.changed = phase, true
 }

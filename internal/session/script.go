@@ -58,8 +58,8 @@ type script struct {
 	hasBoundary bool
 }
 
-func (m *Machine) findScript(channelNumber uint32) *script {
-	for _, s := range m.inputs.scripts {
+func (q *inputQueue) findScript(channelNumber uint32) *script {
+	for _, s := range q.scripts {
 		if s.channel == channelNumber {
 			return s
 		}
@@ -128,7 +128,7 @@ func (m *Machine) takeInput() (input protocol.Message, found bool) {
 			break
 		}
 		input = popMessage(&queue.messages)
-		s := m.findScript(input.Channel)
+		s := m.inputs.findScript(input.Channel)
 		// A signal is not ordered with stdin. A close is, since the lines before it still run.
 		isControl := !input.Has(protocol.Script) && input.Kind != protocol.KindRaw
 		if s == nil || s.phase != scriptRunning || isControl && (len(input.Data) > 0 || len(s.waiting) == 0) {
@@ -156,7 +156,7 @@ func popMessage(queue *[]protocol.Message) protocol.Message {
 // clears that flag unless the primary is to report a boundary.
 func (m *Machine) beginScriptLine(head *headInput) {
 	input := &head.message
-	s, isOpen := m.findScript(input.Channel), m.findNewestExchange(input.Channel) != nil
+	s, isOpen := m.inputs.findScript(input.Channel), m.exchanges.findNewestExchange(input.Channel) != nil
 	// The exchange that started the shell is open, unless the channel has ended.
 	if s == nil && isOpen && m.delimitsScripts(m.primary) {
 		s = &script{channel: input.Channel, startOffset: m.options.Transcript.Size()}
@@ -166,7 +166,7 @@ func (m *Machine) beginScriptLine(head *headInput) {
 		if !isOpen {
 			m.exchanges = append(m.exchanges, &exchange{channel: input.Channel})
 		}
-		m.findNewestExchange(input.Channel).unsolicited = false
+		m.exchanges.findNewestExchange(input.Channel).unsolicited = false
 	}
 	if s == nil || s.phase != scriptIdle || !m.delimitsScripts(m.primary) {
 		input.Flags &^= protocol.Script
@@ -175,11 +175,11 @@ func (m *Machine) beginScriptLine(head *headInput) {
 	if s.batchCount == 0 {
 		s.isBatchShort = m.now > m.speculation.batchThrottleTime
 	}
-	isBatched := !head.isRisky && m.continuesBatch(s)
+	isBatched := !head.isRisky && m.inputs.continuesBatch(s)
 	s.isRisky = s.isRisky || head.isRisky
 	head.isRisky = s.isRisky && input.Has(protocol.Submit)
 	if s.isRisky && !head.isRisky { // The EOF may complete the command.
-		m.findNewestExchange(input.Channel).hasRiskyRest = true
+		m.exchanges.findNewestExchange(input.Channel).hasRiskyRest = true
 	}
 	if isBatched {
 		input.Flags &^= protocol.Script
@@ -196,18 +196,18 @@ func (m *Machine) beginScriptLine(head *headInput) {
 }
 
 // continuesBatch reports whether the next line of s joins the exchange of the current one.
-func (m *Machine) continuesBatch(s *script) bool {
+func (q *inputQueue) continuesBatch(s *script) bool {
 	isLong := len(s.waiting) >= batchThreshold || len(s.waiting) > 0 && s.batchCount > 0
 	lineLimit := batchLineLimit
 	if s.isBatchShort {
 		lineLimit = shortBatchLineLimit
 	}
-	return isLong && s.batchCount+1 < lineLimit && s.waiting[0].ExpectsBoundary() && !m.isRisky(s.waiting[0])
+	return isLong && s.batchCount+1 < lineLimit && s.waiting[0].ExpectsBoundary() && !q.isRisky(s.waiting[0])
 }
 
 // observeScriptOutput is given each delivered output.
-func (m *Machine) observeScriptOutput(output protocol.Message) {
-	switch s := m.findScript(output.Channel); {
+func (q *inputQueue) observeScriptOutput(output protocol.Message) {
+	switch s := q.findScript(output.Channel); {
 	case s == nil:
 	case output.Has(protocol.Script) && s.phase == scriptRunning:
 		s.phase, s.hasBoundary = scriptIdle, true

@@ -61,12 +61,12 @@ func (m *Machine) reserveFollower() {
 // its session is idle or its host is suspect.
 func (m *Machine) advanceReservation() {
 	releaseTime := m.inputs.activityTime + reservationTimeout
-	switch l := m.findRole(roleReserved); {
+	switch l := m.legs.findRole(roleReserved); {
 	case l == nil:
 	case m.needsReplay():
 		l.setRole(roleTarget)
 		m.changed = true
-	case m.isSuspect(l) || m.now >= releaseTime:
+	case l.isSuspect() || m.now >= releaseTime:
 		m.closeLeg(l)
 	default:
 		m.scheduleWakeup(releaseTime)
@@ -107,22 +107,22 @@ func (m *Machine) addReplayTime(input protocol.Message, latency time.Duration) {
 // replay, and the whole debt would surface as one stall at the trigger.
 func (m *Machine) getThrottleTime(input protocol.Message) time.Duration {
 	s := &m.speculation
-	target, _ := m.rankFollowers(roleTarget)
-	script := m.findScript(input.Channel)
+	target, _ := m.legs.rankFollowers(roleTarget)
+	script := m.inputs.findScript(input.Channel)
 	if script != nil && script.batchCount > 0 {
 		return 0
 	}
-	if len(input.Data) == 0 || target == nil || m.isCaughtUp(target) || target.replay.transfer.isBatching {
+	if len(input.Data) == 0 || target == nil || target.isCaughtUp() || target.replay.transfer.isBatching {
 		return 0
 	}
 	var slowTime time.Duration
-	if input.Has(protocol.Script) && script != nil && target.replay.offset > script.startOffset && !m.isSuspect(target) && !m.isReplayingSleep(target) {
+	if input.Has(protocol.Script) && script != nil && target.replay.offset > script.startOffset && !target.isSuspect() && !target.isReplayingSleep() {
 		slowTime = min(s.slowThrottleTime, target.getBatchDeadline())
 	}
 	switch {
 	case s.estimatedReplayTime-target.replay.replayedTime <= throttleDebt: // That debt omits the batch which the target is running.
 		return slowTime
-	case m.isSuspect(target):
+	case target.isSuspect():
 		return s.throttleTime
 	default:
 		return max(s.throttleTime, s.batchThrottleTime, slowTime)
@@ -143,8 +143,8 @@ func (l *leg) getBatchDeadline() time.Duration {
 }
 
 // isReplayingSleep reports whether l has over slowLineTimeout left of a sleep that the primary has run.
-func (m *Machine) isReplayingSleep(l *leg) bool {
-	return l.getReplayDeadline(0) > m.now+slowLineTimeout &&
+func (l *leg) isReplayingSleep() bool {
+	return l.getReplayDeadline(0) > l.now+slowLineTimeout &&
 		(slices.ContainsFunc(l.replay.awaited, func(reply awaitedReply) bool { return reply.hasSleep }) ||
 			slices.ContainsFunc(l.replay.channels, func(p channelProgress) bool { return p.maySleep }))
 }

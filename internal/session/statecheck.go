@@ -42,7 +42,7 @@ func (m *Machine) verifyDeltas(l *leg) {
 
 // isStateVerified reports whether l is known to have what the session has appended to the visit's log.
 func (m *Machine) isStateVerified(l *leg) bool {
-	return l.check.pendingCount == 0 && (!m.isEmulator(l) || l.deltas.consumed == m.log.accepted && !m.visit.hidden.isSet)
+	return l.check.pendingCount == 0 && (!l.isEmulator() || l.deltas.consumed == m.log.accepted && !m.visit.hidden.isSet)
 }
 
 // replayStateEntry applies entry, a delta or a quota, to follower l, unless it is too early for it.
@@ -52,15 +52,15 @@ func (m *Machine) replayStateEntry(l *leg, entry transcript.Entry) bool {
 	case m.visit.isStale && l.tier == protocol.Full: // The visit's slot has the log's state, and has moved on.
 	case input.IsExpectedDelta():
 		isBackgroundWrite := input.Has(protocol.Persistent) && len(l.replay.channels) == 0 && entry.Time-l.replay.inputTime > shortMargin
-		if isBackgroundWrite && !m.waitUntil(l, entry.Time+l.replay.maximumLag+shortMargin) {
+		if isBackgroundWrite && !l.waitUntil(entry.Time+l.replay.maximumLag+shortMargin) {
 			return false
 		}
-		if l.tier == protocol.Full || m.isEmulator(l) {
+		if l.tier == protocol.Full || l.isEmulator() {
 			input.Flags &^= protocol.Persistent
 			l.check.isDue = true
-			m.sendToLeg(l, input)
+			l.sendMessage(input)
 		}
-	case !m.waitForProgress(l, transcript.Entry{Time: entry.Time, Message: protocol.Message{Flags: protocol.Submit}}):
+	case !l.waitForProgress(transcript.Entry{Time: entry.Time, Message: protocol.Message{Flags: protocol.Submit}}, m.hasDiverged()):
 		return false
 	default:
 		m.checkIdleState(l, entry)
@@ -104,6 +104,6 @@ func (m *Machine) checkFinalState(l *leg) {
 func (m *Machine) sendStateCheck(l *leg) {
 	if m.tier == protocol.Cheap && l.check.isDue && !l.hasHeadInput {
 		l.check = checkState{pendingCount: l.check.pendingCount + 1}
-		m.sendToLeg(l, protocol.NewStateCheck())
+		l.sendMessage(protocol.NewStateCheck())
 	}
 }

@@ -11,28 +11,28 @@ import (
 const continuationPrompt = "> "
 
 // extendRiskyCommand reports whether input isRisky, or continues a terminal's command that is.
-func (m *Machine) extendRiskyCommand(input protocol.Message, isRisky bool) bool {
+func (q *inputQueue) extendRiskyCommand(input protocol.Message, isRisky bool) bool {
 	if !input.Has(protocol.Interactive) || !input.Has(protocol.Submit) {
 		return isRisky
 	}
-	if slices.Contains(m.inputs.riskyTerminals, input.Channel) {
+	if slices.Contains(q.riskyTerminals, input.Channel) {
 		return true
 	}
 	if isRisky {
-		m.inputs.riskyTerminals = append(m.inputs.riskyTerminals, input.Channel)
+		q.riskyTerminals = append(q.riskyTerminals, input.Channel)
 	}
 	return isRisky
 }
 
 // observeTerminalOutput is given each delivered output.
-func (m *Machine) observeTerminalOutput(x *exchange, output protocol.Message) {
-	if history := protocol.GetSavedHistory(output); history != "" && len(m.savedHistories) < channelLimit && m.savedHistories[x.channel] == "" {
-		m.savedHistories[x.channel] = history
+func (q *inputQueue) observeTerminalOutput(x *exchange, output protocol.Message) {
+	if history := protocol.GetSavedHistory(output); history != "" && len(q.savedHistories) < channelLimit && q.savedHistories[x.channel] == "" {
+		q.savedHistories[x.channel] = history
 	}
 	if len(output.Data) > 0 {
 		x.isContinued = bytes.HasSuffix(output.Data, []byte(continuationPrompt))
 	}
 	if output.Has(protocol.End) && !x.isContinued {
-		m.inputs.riskyTerminals = slices.DeleteFunc(m.inputs.riskyTerminals, func(number uint32) bool { return number == x.channel })
+		q.riskyTerminals = slices.DeleteFunc(q.riskyTerminals, func(number uint32) bool { return number == x.channel })
 	}
 }

@@ -73,18 +73,18 @@ func countOpenExchanges(count int, direction protocol.Direction, message protoco
 }
 
 // trackInput is given each entry that l is sent.
-func (m *Machine) trackInput(l *leg, entry transcript.Entry) {
-	input, lag := entry.Message, m.now-entry.Time
+func (l *leg) trackInput(entry transcript.Entry, primaryTier protocol.Tier, keepsDelays bool) {
+	input, lag := entry.Message, l.now-entry.Time
 	l.replay.maximumLag = max(l.replay.maximumLag, lag)
-	if !l.isVoter() && m.hasDiverged() {
-		if duration := m.semantics.GetJobDuration(input); duration > 0 {
+	if !l.isVoter() && keepsDelays {
+		if duration := l.semantics.GetJobDuration(input); duration > 0 {
 			l.replay.jobs = append(l.replay.jobs, milestone{time: entry.Time + duration, lag: lag})
 		}
 	}
 	p := l.replay.ensureProgress(input.Channel)
 	p.inputTime, p.inputLag, p.signalKey = entry.Time, lag, milestone{}
-	p.unread.isClosed = p.unread.isClosed || m.isReaderClose(input)
-	if m.tier == protocol.Full && input.Has(protocol.Submit) && input.Has(protocol.Continue) && input.Has(protocol.Stream) {
+	p.unread.isClosed = p.unread.isClosed || l.isReaderClose(input)
+	if primaryTier == protocol.Full && input.Has(protocol.Submit) && input.Has(protocol.Continue) && input.Has(protocol.Stream) {
 		p.scriptLines = append(append(p.scriptLines, input.Command...), '\n')
 		p.scriptLines = p.scriptLines[max(len(p.scriptLines)-partialComparisonLimit, 0):]
 	}
@@ -127,29 +127,29 @@ func (r *replayState) dropIdleChannels() {
 }
 
 // waitForProgress reports whether l has reached the primary's progress at entry, an input.
-func (m *Machine) waitForProgress(l *leg, entry transcript.Entry) (isReached bool) {
+func (l *leg) waitForProgress(entry transcript.Entry, keepsDelays bool) (isReached bool) {
 	for _, end := range l.replay.jobs {
-		if end.time < entry.Time && !m.waitUntil(l, end.time+end.lag+shortMargin) {
+		if end.time < entry.Time && !l.waitUntil(end.time+end.lag+shortMargin) {
 			return false
 		}
 	}
 	input := entry.Message
-	isBulk := input.Has(protocol.Opaque) && !input.Has(protocol.Interactive) || input.Kind == m.semantics.GetChannelKinds().EOF
+	isBulk := input.Has(protocol.Opaque) && !input.Has(protocol.Interactive) || input.Kind == l.semantics.GetChannelKinds().EOF
 	for index := range l.replay.channels {
 		p := &l.replay.channels[index]
-		if p.maySleep && !l.isVoter() && m.hasDiverged() && !m.waitUntil(l, entry.Time+p.commandLag) {
+		if p.maySleep && !l.isVoter() && keepsDelays && !l.waitUntil(entry.Time+p.commandLag) {
 			return false
 		}
 		isOwn := p.number == input.Channel
-		if p.text.isSet && (isOwn || input.Has(protocol.Submit)) && !m.waitForText(l, p, isTimed(input)) {
+		if p.text.isSet && (isOwn || input.Has(protocol.Submit)) && !l.waitForText(p, isTimed(input)) {
 			return false
 		}
 		// A channel serves its requests and the lines of its script in order.
 		isQueued := isBulk || isOwn && isTimed(input) && !input.Has(protocol.Interactive)
-		if (p.write.isDelayed || !isQueued) && !m.waitForWrite(l, p, entry.Time) {
+		if (p.write.isDelayed || !isQueued) && !l.waitForWrite(p, entry.Time) {
 			return false
 		}
-		if isOwn && isSignalKey(input) && !m.waitForProgram(l, p, entry.Time) {
+		if isOwn && isSignalKey(input) && !l.waitForProgram(p, entry.Time) {
 			return false
 		}
 	}
@@ -161,12 +161,12 @@ func (m *Machine) waitForOpenExchanges(l *leg) (isReached bool) {
 	waitStart := Never
 	if m.handoff.phase.isHolding() {
 		waitStart = m.handoff.holdStart
-		if head := m.inputs.head; head.isSet && !m.waitForProgress(l, transcript.Entry{Time: waitStart, Message: head.message}) {
+		if head := m.inputs.head; head.isSet && !l.waitForProgress(transcript.Entry{Time: waitStart, Message: head.message}, m.hasDiverged()) {
 			return false
 		}
 	}
 	for index := range l.replay.channels {
-		if !m.waitForWrite(l, &l.replay.channels[index], waitStart) {
+		if !l.waitForWrite(&l.replay.channels[index], waitStart) {
 			return false
 		}
 	}
@@ -174,23 +174,23 @@ func (m *Machine) waitForOpenExchanges(l *leg) (isReached bool) {
 }
 
 // getMargin is long if a timer has made the replay slow anyway.
-func (m *Machine) getMargin(reached milestone) time.Duration {
+func getMargin(reached milestone) time.Duration {
 	if reached.isDelayed {
 		return longMargin
 	}
 	return shortMargin
 }
 
-func (m *Machine) waitForText(l *leg, p *channelProgress, isCommand bool) (isReached bool) {
+func (l *leg) waitForText(p *channelProgress, isCommand bool) (isReached bool) {
 	if !l.ensureChannel(p.number).hasDeliveredText() {
 		dueTime := p.text.time + p.text.lag
-		deadline := dueTime + m.getMargin(p.text)
+		deadline := dueTime + getMargin(p.text)
 		if isCommand {
 			deadline = dueTime + longMargin
 		}
-		if m.now < deadline {
+		if l.now < deadline {
 			l.replay.dueTime = max(l.replay.dueTime, dueTime)
-			m.scheduleWakeup(deadline)
+			l.scheduleWakeup(deadline)
 			return false
 		}
 		p.isBuffered = true
@@ -204,20 +204,20 @@ func isSignalKey(input protocol.Message) bool {
 }
 
 // waitForProgram keeps a signal key from reaching a shell between two of its programs, or in an earlier sleep.
-func (m *Machine) waitForProgram(l *leg, p *channelProgress, keyTime time.Duration) (isReached bool) {
+func (l *leg) waitForProgram(p *channelProgress, keyTime time.Duration) (isReached bool) {
 	if l.isSynchronous || !p.isRunning {
 		return true
 	}
-	if p.laterSleepTime > 0 && !m.waitUntil(l, min(keyTime, p.laterSleepTime+longMargin/2)+p.commandLag) {
+	if p.laterSleepTime > 0 && !l.waitUntil(min(keyTime, p.laterSleepTime+longMargin/2)+p.commandLag) {
 		return false
 	}
 	if l.flow.barriers.isSupported {
-		return m.waitForBarrier(l, &p.signalKey.barrierNumber)
+		return l.waitForBarrier(&p.signalKey.barrierNumber)
 	}
 	if !p.signalKey.isSet {
-		p.signalKey = milestone{isSet: true, time: m.now}
+		p.signalKey = milestone{isSet: true, time: l.now}
 	}
-	return m.waitUntil(l, p.signalKey.time+shortMargin/2)
+	return l.waitUntil(p.signalKey.time + shortMargin/2)
 }
 
 // hasDiverged reports whether a follower has, after which replays keep the original delays.
@@ -228,19 +228,19 @@ func (m *Machine) hasDiverged() bool {
 // waitForWrite precedes what happened at eventTime on the primary. No output shows
 // the write, so it waits for a margin, but never longer than the primary did, and
 // then until the programs of a slot that is slower than that have blocked.
-func (m *Machine) waitForWrite(l *leg, p *channelProgress, eventTime time.Duration) (isReached bool) {
+func (l *leg) waitForWrite(p *channelProgress, eventTime time.Duration) (isReached bool) {
 	if !p.write.isSet {
 		return true
 	}
-	dueTime := p.write.lag + min(max(eventTime, p.write.time), p.write.time+m.getMargin(p.write))
+	dueTime := p.write.lag + min(max(eventTime, p.write.time), p.write.time+getMargin(p.write))
 	c := l.ensureChannel(p.number)
-	return c.actual.endCount > c.expected.endCount || m.waitUntil(l, dueTime) && m.waitForBarrier(l, &p.write.barrierNumber)
+	return c.actual.endCount > c.expected.endCount || l.waitUntil(dueTime) && l.waitForBarrier(&p.write.barrierNumber)
 }
 
-func (m *Machine) waitUntil(l *leg, dueTime time.Duration) (isReached bool) {
+func (l *leg) waitUntil(dueTime time.Duration) (isReached bool) {
 	l.replay.dueTime = max(l.replay.dueTime, dueTime)
-	m.scheduleWakeup(dueTime)
-	return m.now >= dueTime
+	l.scheduleWakeup(dueTime)
+	return l.now >= dueTime
 }
 
 // hasDeliveredText reports whether the follower has printed as much as the attacker

@@ -167,7 +167,7 @@ func (m *Machine) advanceReunion() {
 }
 
 func (m *Machine) awaitsHandoff() bool {
-	isLateTargetOpen := m.handoff.phase == phaseLate && m.findOpenTarget() != nil && !m.visit.status.IsSplit
+	isLateTargetOpen := m.handoff.phase == phaseLate && m.legs.findOpenTarget() != nil && !m.visit.status.IsSplit
 	return m.closeReason == "" && (m.handoff.phase.isHolding() || isLateTargetOpen && m.now < m.visit.token.deadline)
 }
 
@@ -179,10 +179,10 @@ func (m *Machine) drainDeltas() (isDrained bool) {
 		return m.closeReason != ""
 	case !l.deltas.isEmpty():
 		return false
-	case !l.hasInput || l.ended || !m.isEmulator(l):
+	case !l.hasInput || l.ended || !l.isEmulator():
 		return true
 	case t.barrierNumber == 0 || t.barrierLeg != l.id:
-		t.barrierNumber, t.barrierLeg = m.sendBarrier(l), l.id
+		t.barrierNumber, t.barrierLeg = l.sendBarrier(), l.id
 	}
 	return l.flow.barriers.answeredCount >= t.barrierNumber
 }

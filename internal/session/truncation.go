@@ -21,8 +21,8 @@ type unreadState struct {
 	excessSize int
 }
 
-func (m *Machine) isReaderClose(input protocol.Message) bool {
-	kinds := m.semantics.GetChannelKinds()
+func (e *environment) isReaderClose(input protocol.Message) bool {
+	kinds := e.semantics.GetChannelKinds()
 	return input.Kind != protocol.KindNone && (input.Kind == kinds.Close || input.Kind == kinds.CloseOutput)
 }
 
@@ -30,7 +30,7 @@ func (m *Machine) isReaderClose(input protocol.Message) bool {
 // unfinished reply stays whole, since l may have to continue it.
 func (m *Machine) truncateOutput(l *leg, output protocol.Message) (_ protocol.Message, isTruncated bool) {
 	u := &l.replay.ensureProgress(output.Channel).unread
-	if u.size <= unreadTextLimit || m.isUnfinishedAt(output.Channel, l.replay.offset) {
+	if u.size <= unreadTextLimit || m.exchanges.isUnfinishedAt(output.Channel, l.replay.offset) {
 		if u.size > unreadTextLimit && output.Has(protocol.Stream) {
 			u.excessSize += len(output.Data)
 		} else if u.isClosed && output.Has(protocol.Stream) {
@@ -77,8 +77,8 @@ func (u *unreadState) dropExcess(expected *replyQueue, size int) {
 	*expected = newReplyQueue(messages)
 }
 
-func (m *Machine) isUnfinishedAt(channelNumber uint32, offset int64) bool {
-	x := m.findOldestExchange(channelNumber)
+func (list exchangeList) isUnfinishedAt(channelNumber uint32, offset int64) bool {
+	x := list.findOldestExchange(channelNumber)
 	return x != nil && x.inputOffset <= offset
 }
 

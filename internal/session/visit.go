@@ -196,7 +196,7 @@ func (m *Machine) mayReplay(l *leg, input protocol.Message) bool {
 	if !m.visit.isStale || l.role != roleTarget {
 		return true
 	}
-	executed, isWhollyRefused := m.removeRefusedPart(l.replay.offset, input)
+	executed, isWhollyRefused := m.refusals.removeRefusedPart(l.replay.offset, input)
 	return isWhollyRefused || m.semantics.IsReadOnly(executed)
 }
 
@@ -208,5 +208,5 @@ func (m *Machine) IsEscalated() bool { return m.handoff.phase != phaseNone }
 
 // IsHandoffPending reports whether a handoff may complete without a further input.
 func (m *Machine) IsHandoffPending() bool {
-	return m.handoff.phase.isHolding() || m.handoff.phase == phaseLate && m.findRole(roleTarget) != nil
+	return m.handoff.phase.isHolding() || m.handoff.phase == phaseLate && m.legs.findRole(roleTarget) != nil
 }

@@ -59,7 +59,7 @@ func (m *Machine) beginVote(x *exchange) {
 	x.vote = &vote{deadline: m.now + timeout, fallbackDelay: fallbackDelay, judgments: map[LegID]judgment{}}
 	x.elected = false
 	m.voters.activateVoters()
-	m.extendHorizon()
+	m.voters.extendHorizon()
 	m.failover.retry = backoff{}
 }
 
@@ -86,13 +86,13 @@ func (m *Machine) repeatUndeliveredVotes() {
 
 // hasElectedReply reports whether further votes must wait: a promotion would
 // replace the elected reply with one that no vote has accepted.
-func (m *Machine) hasElectedReply() bool {
-	return slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.elected })
+func (list exchangeList) hasElectedReply() bool {
+	return slices.ContainsFunc(list, func(x *exchange) bool { return x.elected })
 }
 
 // observeVoteDeadlines precedes each event.
-func (m *Machine) observeVoteDeadlines(now time.Duration) {
-	for _, x := range m.exchanges {
+func (list exchangeList) observeVoteDeadlines(now time.Duration) {
+	for _, x := range list {
 		switch v := x.vote; {
 		case v == nil || v.readDeadline != 0 || now < v.deadline:
 		case now > v.deadline+stallThreshold:
@@ -108,7 +108,7 @@ func (m *Machine) decideVotes() {
 		if x.vote != nil {
 			m.scheduleWakeup(x.vote.deadline)
 		}
-		if x.vote == nil || m.primary == nil || x != m.findOldestExchange(x.channel) || m.hasElectedReply() {
+		if x.vote == nil || m.primary == nil || x != m.exchanges.findOldestExchange(x.channel) || m.exchanges.hasElectedReply() {
 			continue
 		}
 		decisionTime := min(x.releaseTime, x.vote.deadline)
@@ -175,7 +175,7 @@ func (m *Machine) decideVote(x *exchange) {
 func (m *Machine) castBallot(x *exchange, l *leg, arrivalDeadline time.Duration) ballot {
 	late := ballot{leg: l, verdict: verdictLate}
 	if l.isVoter() {
-		m.verifyOpenExchanges(l)
+		l.verifyOpenExchanges()
 	}
 	c := l.ensureChannel(x.channel)
 	queue := &c.actual

@@ -29,6 +29,7 @@ const (
 
 // voterState decides how many voters a session has.
 type voterState struct {
+	*environment
 	// targetCount is 0, 1 ahead of the first risky input, and otherwise
 	// voterCount plus the spares.
 	targetCount int
@@ -52,13 +53,13 @@ func (v *voterState) activateVoters() {
 	v.bulkSize, v.openBudget = 0, voterOpenLimit
 }
 
-func (m *Machine) extendHorizon() {
-	m.voters.horizon, m.voters.backlogTime = m.options.Transcript.Size(), 0
+func (v *voterState) extendHorizon() {
+	v.horizon, v.backlogTime = v.options.Transcript.Size(), 0
 }
 
 // expectsVote reports whether a vote is open, or a risky line of a script is queued.
 func (m *Machine) expectsVote() bool {
-	return m.isVoting() || slices.ContainsFunc(m.inputs.scripts, func(s *script) bool { return s.riskyCount > 0 })
+	return m.exchanges.isVoting() || slices.ContainsFunc(m.inputs.scripts, func(s *script) bool { return s.riskyCount > 0 })
 }
 
 // followSlowCommand starts a command on the voters while the primary still runs
@@ -70,38 +71,37 @@ func (m *Machine) followSlowCommand() {
 	slowTime := m.inputs.activityTime + m.options.VoterDebt
 	m.scheduleWakeup(slowTime)
 	if m.now >= slowTime {
-		m.addVoterReplayTime(m.options.VoterDebt)
+		m.voters.addVoterReplayTime(m.options.VoterDebt)
 		m.changed = true
 	}
 }
 
 // followJobs keeps voters from resting while a background job runs, since it would end before they get input.
-func (m *Machine) followJobs(input protocol.Message) {
-	if duration := m.semantics.GetJobDuration(input); duration > 0 {
-		m.voters.jobEndTime = max(m.voters.jobEndTime, m.now+duration)
+func (v *voterState) followJobs(input protocol.Message) {
+	if duration := v.semantics.GetJobDuration(input); duration > 0 {
+		v.jobEndTime = max(v.jobEndTime, v.now+duration)
 	}
-	if m.now < m.voters.jobEndTime {
-		m.extendHorizon()
+	if v.now < v.jobEndTime {
+		v.extendHorizon()
 	}
 }
 
 // addVoterReplayTime accounts for a reply that took the primary latency. If a replay
 // would miss a vote, one voter follows the session as the alternative to it.
-func (m *Machine) addVoterReplayTime(latency time.Duration) {
-	v := &m.voters
+func (v *voterState) addVoterReplayTime(latency time.Duration) {
 	v.estimatedReplayTime += latency
 	v.backlogTime += latency
-	if m.options.VoterDebt > 0 && v.backlogTime >= m.options.VoterDebt {
-		m.extendHorizon()
+	if v.options.VoterDebt > 0 && v.backlogTime >= v.options.VoterDebt {
+		v.extendHorizon()
 	}
-	if v.targetCount == 0 && m.wouldMissVote() && v.bulkSize <= voterBulkLimit {
+	if v.targetCount == 0 && v.wouldMissVote() && v.bulkSize <= voterBulkLimit {
 		v.targetCount, v.openBudget = 1, voterOpenLimit
 	}
 }
 
 // wouldMissVote reports whether it is too late to open a voter at the next risky input.
-func (m *Machine) wouldMissVote() bool {
-	return m.options.VoterDebt > 0 && m.voters.estimatedReplayTime >= m.options.VoterDebt
+func (v *voterState) wouldMissVote() bool {
+	return v.options.VoterDebt > 0 && v.estimatedReplayTime >= v.options.VoterDebt
 }
 
 // isResting reports whether voter l has been sent all that it needs for now.
@@ -120,7 +120,7 @@ func (m *Machine) manageVoters() {
 	if v.targetCount == 0 {
 		return
 	}
-	isVoting, idleTime := m.isVoting(), m.inputs.activityTime+voterIdleTimeout
+	isVoting, idleTime := m.exchanges.isVoting(), m.inputs.activityTime+voterIdleTimeout
 	if !isVoting && (v.bulkSize > voterBulkLimit || m.now >= idleTime) {
 		v.targetCount, v.openedCount = 0, 0
 		m.releaseFollowers((*leg).isVoter)
@@ -138,7 +138,7 @@ func (m *Machine) manageVoters() {
 		m.failover.retry.nextTime = min(m.failover.retry.nextTime, m.now+voterRetryLimit)
 	}
 	counts := m.countVoters()
-	hasEnoughDecoys := m.countVotingDecoys() > voterCount
+	hasEnoughDecoys := m.legs.countVotingDecoys() > voterCount
 	switch {
 	case !isVoting && counts.readyCount >= v.targetCount && counts.totalCount > v.targetCount:
 		m.releaseFollower(counts.evictionCandidate)
@@ -174,7 +174,7 @@ func (m *Machine) countVoters() (counts voterCounts) {
 			continue
 		}
 		counts.totalCount++
-		if m.hasGiveaway(l) {
+		if m.exchanges.hasGiveaway(l) {
 			counts.giveawayCount++
 		}
 		isCounted := m.isResponsive(l) && (!l.isOpen() || !slices.Contains(countedDecoys, l.decoy))
@@ -193,32 +193,32 @@ func (m *Machine) countVoters() (counts voterCounts) {
 	return counts
 }
 
-func (m *Machine) isVoting() bool {
-	return slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.vote != nil })
+func (list exchangeList) isVoting() bool {
+	return slices.ContainsFunc(list, func(x *exchange) bool { return x.vote != nil })
 }
 
 // hasGiveaway reports whether an undecided vote has rejected the reply of l.
-func (m *Machine) hasGiveaway(l *leg) bool {
-	return slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.vote != nil && slices.Contains(x.vote.rejected, l.id) })
+func (list exchangeList) hasGiveaway(l *leg) bool {
+	return slices.ContainsFunc(list, func(x *exchange) bool { return x.vote != nil && slices.Contains(x.vote.rejected, l.id) })
 }
 
 func (m *Machine) owesOutput(l *leg) bool {
-	if m.isVoting() {
-		return !m.isCaughtUp(l) || l.getQueuedSize() == 0
+	if m.exchanges.isVoting() {
+		return !l.isCaughtUp() || l.getQueuedSize() == 0
 	}
-	return !m.isResting(l) && !m.isCaughtUp(l) || l.replay.isAwaiting()
+	return !m.isResting(l) && !l.isCaughtUp() || l.replay.isAwaiting()
 }
 
 // isResponsive reports whether voter l is likely to supply a clean reply soon.
 func (m *Machine) isResponsive(l *leg) bool {
-	return !m.hasGiveaway(l) && (!m.owesOutput(l) || m.now < l.getStallTime(cheapStallTimeout))
+	return !m.exchanges.hasGiveaway(l) && (!m.owesOutput(l) || m.now < l.getStallTime(cheapStallTimeout))
 }
 
 // countVotingDecoys counts the distinct decoys of the primary and the voters. A
 // leg that is still being opened counts as another decoy.
-func (m *Machine) countVotingDecoys() int {
+func (list legList) countVotingDecoys() int {
 	names := make([]string, 0, voterLimit+1)
-	for _, l := range m.legs {
+	for _, l := range list {
 		if l.tier == protocol.Cheap && l.role != roleRetired && (!l.isOpen() || !slices.Contains(names, l.decoy)) {
 			names = append(names, l.decoy)
 		}

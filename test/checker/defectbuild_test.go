@@ -17,7 +17,7 @@ const (
 // defects each break one promise. code runs directly after anchor, which file contains once.
 var defects = []struct{ name, file, anchor, code string }{
 	{"reply before logging", "internal/node/proxy/captured.go", "waitForBarrier() error {", "return c.ctx.Err()"},
-	{"skip verification", "internal/session/replay.go", "m.compareMessages(l, c, c.expected.getFirstReply(), actual)", "divergence = nil"},
+	{"skip verification", "internal/session/replay.go", "l.compareMessages(c, c.expected.getFirstReply(), actual)", "divergence = nil"},
 	{"change an exit status", effectsFile, deliverAnchor, `if string(output.Data) == "0" && !output.Has(protocol.Stream) { output.Data = []byte("1") }`},
 	// On a slow host, only mail sessions escalate in time.
 	{"duplicate a byte at the splice", "internal/session/exchange.go", "m.undeliveredSize += output.Size()", `
