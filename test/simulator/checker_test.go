@@ -55,6 +55,8 @@ type checker struct {
 
 	// appendedWrites and confirmedWrites hold serial numbers.
 	appendedWrites, confirmedWrites []string
+	// finishedCount counts the confirmedWrites whose replies have ended.
+	finishedCount int
 
 	ownership
 	votes        map[string]*voteHistory // by serial number
@@ -186,6 +188,8 @@ func (c *checker) checkDeliver(output protocol.Message) (checkWrite func()) {
 	c.observeHiddenState(output)
 	if output.Has(protocol.Persistent) {
 		c.confirmedWrites = append(c.confirmedWrites, output.Command)
+	} else if output.Has(protocol.End) {
+		c.finishedCount = len(c.confirmedWrites)
 	}
 
 	owner, ownerSequence, inputCount := c.owner, c.owner.history.ownerSequence, len(c.inputSequences)

@@ -125,14 +125,14 @@ func (c *checker) checkConfirmation(output protocol.Message, owner *leg) {
 	}
 }
 
-// checkSlotState runs at a handoff. Without a running command, the slot must have been compared with the log.
+// checkSlotState runs at a handoff. The slot of a sequential client must have the writes of each finished command.
 func (c *checker) checkSlotState(next *leg) {
 	c.checkCurrent(next)
 	if first := c.attacker.clients[0]; len(c.attacker.clients) > 1 || first.pipelined || first.transfersFiles {
 		return
 	}
 	c.coverage["visit: compared slot"]++
-	for _, name := range c.confirmedWrites {
+	for _, name := range c.confirmedWrites[:c.finishedCount] {
 		if !slices.Contains(next.instance.writes, name) {
 			c.reportf(invariantState, "leg %d is promoted without the write %s", next.id, name)
 		}
