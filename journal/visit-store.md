@@ -84,4 +84,7 @@ It was written after the mechanism's first version, and before its first run. It
 
 - a handoff for another connection before the first primary had attached;
 - a hold without a deadline while the token was away;
-- in 7 of 100,000 seeds, a handoff that waited for deltas which only a primary could take, after two had crashed.
+- in 7 of 100,000 seeds, a handoff that waited for deltas which only a primary could take, after two had crashed;
+- in 1 of 100,000, a voter that won although its timer's write had followed another connection's, unlike in the log.
+
+Five mutants of the deltas' code are part of `TestSimulatorFindsMutants`.

@@ -90,6 +90,8 @@ type deltaQueue struct {
 	size   int
 	// consumed covers the deltas that have left the queue.
 	consumed deltaDigest
+	// writeLead is the number of writes that the leg has emitted, less those that precede its offset in the transcript.
+	writeLead int
 }
 
 type queuedDelta struct {
@@ -98,9 +100,14 @@ type queuedDelta struct {
 	isOutdated bool
 }
 
+func (d queuedDelta) isOutdatedWrite() bool { return d.isOutdated && d.output.Has(protocol.Persistent) }
+
 func (q *deltaQueue) isEmpty() bool { return len(q.deltas) == 0 }
 
 func (q *deltaQueue) pushDelta(delta queuedDelta) {
+	if delta.output.Has(protocol.Persistent) {
+		q.writeLead++
+	}
 	q.deltas, q.size = append(q.deltas, delta), q.size+delta.output.Size()
 }
 
@@ -119,6 +126,9 @@ func (q *deltaQueue) markOutdated() {
 // dropAccepted drops the deltas that accepted covers. It reports false once they are known to differ.
 func (q *deltaQueue) dropAccepted(accepted deltaDigest) (mayMatch bool) {
 	for !q.isEmpty() && q.consumed.count < accepted.count {
+		if q.deltas[0].isOutdatedWrite() {
+			return false
+		}
 		q.dropDelta()
 	}
 	return q.consumed.count < accepted.count || q.consumed == accepted

@@ -156,7 +156,7 @@ func (m *Machine) acceptDelta(next queuedDelta) (isAccepted bool) {
 		return false
 	case !m.acquireToken() || !d.isCurrent(m.visit.status.Version):
 		return false
-	case next.isOutdated && isWrite:
+	case next.isOutdatedWrite():
 		m.closeForVisit("a running command has written at the same time as another connection")
 		return false
 	default:
@@ -166,7 +166,10 @@ func (m *Machine) acceptDelta(next queuedDelta) (isAccepted bool) {
 		m.options.Visit.AppendDelta(d.version, delta, isWrite)
 	}
 	d.accepted.addDelta(next.output)
-	m.visit.hasWritten = m.visit.hasWritten || isWrite
+	if isWrite {
+		m.visit.hasWritten = true
+		m.primary.deltas.writeLead--
+	}
 	expected := protocol.NewExpectedDelta(delta.Operations)
 	expected.Flags |= next.output.Flags & protocol.Persistent
 	m.appendStateEntry(expected)

@@ -55,11 +55,19 @@ func (m *Machine) replayStateEntry(l *leg, entry transcript.Entry) bool {
 		if isBackgroundWrite && !l.waitUntil(entry.Time+l.replay.maximumLag+shortMargin) {
 			return false
 		}
+		if input.Has(protocol.Persistent) {
+			l.deltas.writeLead--
+		}
 		if l.tier == protocol.Full || l.isEmulator() {
 			input.Flags &^= protocol.Persistent
 			l.check.isDue = true
 			l.sendMessage(input)
 		}
+	case input.Kind == protocol.KindDelta && l.isEmulator() && l.deltas.writeLead != 0: // Writes keep their order in the log.
+		if l.deltas.writeLead > 0 {
+			m.dropFollower(l, event.Divergence{Diff: "a write precedes another connection's"}, nil)
+		}
+		return false
 	case !l.waitForProgress(transcript.Entry{Time: entry.Time, Message: protocol.Message{Flags: protocol.Submit}}, m.hasDiverged()):
 		return false
 	default:

@@ -164,7 +164,7 @@ func (c *client) drawProgram() string {
 		return drawElement(c.scheduler, programTrigger, programTrigger, programUnsupported, programJob)
 	case c.profile >= recoverable && c.drawBool(0.02):
 		return programSleep
-	case c.profile == arbitrary && c.drawBool(0.03):
+	case c.profile == arbitrary && c.drawBool(0.1):
 		return programLateWrite
 	case c.drawBool(0.001):
 		return programDownload
