@@ -35,6 +35,7 @@ session closes without confirming it. Merging the two was rejected: two appends 
 
 **The move to one slot.** The first version dropped it, since overlapping emulators now see each other's writes. Two existing tests failed, rightly:
 once one connection escalates, the other must replay its reads in a slot that has changed. So they still move while nobody has written, and [reunion-1](bugs/reunion-1.md) stays.
+Under load, a test then showed that a reader's `sleep` took the slot before the writer did, which stranded the writer. A true reply no longer escalates in that case.
 
 **A lost token.** The first version checked only that a majority answers. After a partition, a reply could then lack a write that another connection had confirmed.
 Reading found that, and no test did. Commands and replies now wait until a majority confirms the token.

@@ -159,6 +159,16 @@ func TestCommandWaitsForTheTokenAndTheMissingDeltas(t *testing.T) {
 	h.expectEffects("send 0 delta peer", "send 0 ", "send 0 quota", "send 0 read", "send 0 ")
 }
 
+func TestOnlyARefusalMovesASessionAwayFromAWriterOfItsVisit(t *testing.T) {
+	for flags, expected := range map[protocol.Flags]string{protocol.Approximate: "deliver reply", 0: "open 1 full"} {
+		h := newVisitHarness(t)
+		h.visitStatus.IsSplit = true
+		h.sendOnChannel(0, "sleep", protocol.Submit)
+		h.sendOutput(0, "reply", protocol.End|protocol.Unsupported|flags)
+		h.expectEffects("send 0 sleep", expected)
+	}
+}
+
 func TestTimeoutOfTheTokenLastsAcrossAMove(t *testing.T) {
 	h := newVisitHarness(t)
 	h.runWrite()

@@ -178,6 +178,9 @@ func (m *Machine) inspectOutput(x *exchange, output protocol.Message) {
 	if x.unsupported && (x.isRefused || !output.IsRefusal()) || !isUnsupported && (x.escalated || x.vote != nil || x.isEcho(output)) {
 		return
 	}
+	if status := m.visit.status; output.Has(protocol.Approximate) && status.IsSplit && !status.MayReunite {
+		return // The reply is true, and a handoff would close another connection of the visit.
+	}
 	trigger := m.rules.InspectOutput(output)
 	if trigger == nil && isUnsupported && m.handoff.phase.isPending() {
 		// The rules do not escalate for it, but a target is already on its way.
