@@ -1,6 +1,8 @@
 package full
 
 import (
+	"os"
+	"os/exec"
 	"testing"
 
 	"decoysplice/internal/base/testenv"
@@ -13,6 +15,15 @@ func TestRootOnlyWritesToSysAreDenied(t *testing.T) {
 	client.expectOutput("mkdir /sys/probe 2>&1; ls /sys | grep -cx 'block\\|kernel'", "mkdir: cannot create directory '/sys/probe': Operation not permitted\n2\n")
 	for _, path := range []string{"/sys/probe", "/sys/kernel/probe", "/sys/class/net/probe", "/proc/version"} {
 		client.expectOutput("echo x > "+path, "bash: line 1: "+path+": Permission denied\n")
+	}
+}
+
+// systemd-nspawn gives a container such a /sys.
+func TestRootOnlySlotBootsOnAHostWithAPartialSys(t *testing.T) {
+	testenv.RequireRoot(t)
+	const script = `mount -t tmpfs tmpfs /sys && mkdir /sys/block && exec "$0" -test.run='^TestRootOnlyWritesToSysAreDenied$'`
+	if output, err := exec.CommandContext(t.Context(), "unshare", "--mount", "sh", "-c", script, os.Args[0]).CombinedOutput(); err != nil {
+		t.Errorf("%v:\n%s", err, output)
 	}
 }
 

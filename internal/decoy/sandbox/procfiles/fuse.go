@@ -31,6 +31,7 @@ type fileSystem struct {
 	machineMemory           hostmodel.Memory
 	cpuCount                int
 	unboundView             view
+	sysNames                []string
 	lastHandle, lookupCount atomic.Uint64
 
 	mutex sync.Mutex
@@ -43,6 +44,9 @@ type fileSystem struct {
 func Mount(directory string) error {
 	files, err := newFileSystem()
 	if err != nil {
+		return err
+	}
+	if files.sysNames, err = listSysNames(); err != nil {
 		return err
 	}
 	device, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)

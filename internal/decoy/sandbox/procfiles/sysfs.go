@@ -3,7 +3,6 @@ package procfiles
 import (
 	"os"
 	"slices"
-	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -17,13 +16,31 @@ const (
 	sysRootBit, mountPointBit = 1 << 62, 1 << 61
 )
 
-var listSysNames = sync.OnceValue(func() (names []string) {
-	entries, _ := os.ReadDir("/sys") // Sandboxes cannot start without it.
-	for _, entry := range entries {
-		names = append(names, entry.Name())
+// listSysNames reads a new sysfs, as a sandbox mounts one. In a container, /sys can have fewer entries.
+func listSysNames() ([]string, error) {
+	context, err := unix.Fsopen("sysfs", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("fsopen sysfs", err)
 	}
-	return names
-})
+	defer unix.Close(context)
+	if err := unix.FsconfigCreate(context); err != nil {
+		return nil, os.NewSyscallError("fsconfig sysfs", err)
+	}
+	tree, err := unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_RDONLY)
+	if err != nil {
+		return nil, os.NewSyscallError("fsmount sysfs", err)
+	}
+	defer unix.Close(tree)
+	descriptor, err := unix.Openat(tree, ".", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("open sysfs", err)
+	}
+	directory := os.NewFile(uintptr(descriptor), "sysfs")
+	defer directory.Close()
+	names, err := directory.Readdirnames(0)
+	slices.Sort(names)
+	return names, err
+}
 
 func isDirectory(node uint64) bool { return node&(sysRootBit|mountPointBit) != 0 }
 
@@ -37,14 +54,14 @@ func (f *fileSystem) addDirectory(kindBit uint64, pid uint32, out *fuse.EntryOut
 // describeDirectory has the size that personas have learned from a tmpfs.
 func (f *fileSystem) describeDirectory(pid uint32) fuse.Attr {
 	const bytesPerEntry = 20
-	v, entryCount := f.findView(int(pid)), uint32(len(listSysNames())+2)
+	v, entryCount := f.findView(int(pid)), uint32(len(f.sysNames)+2)
 	attributes := fuse.Attr{Ino: 1, Mode: unix.S_IFDIR | 0o555, Nlink: entryCount, Size: uint64(entryCount) * bytesPerEntry, Blksize: 4096, Owner: v.root}
 	attributes.SetTimes(&v.fileTime, &v.fileTime, &v.fileTime)
 	return attributes
 }
 
 func (f *fileSystem) lookUpMountPoint(in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	if in.NodeId&sysRootBit == 0 || !slices.Contains(listSysNames(), name) {
+	if in.NodeId&sysRootBit == 0 || !slices.Contains(f.sysNames, name) {
 		return fuse.ENOENT
 	}
 	return f.addDirectory(mountPointBit, in.Pid, out)
@@ -55,7 +72,7 @@ func (f *fileSystem) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.
 }
 
 func (f *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	for index, name := range slices.Concat([]string{".", ".."}, listSysNames()) {
+	for index, name := range slices.Concat([]string{".", ".."}, f.sysNames) {
 		if uint64(index) >= in.Offset && !out.AddDirEntry(fuse.DirEntry{Name: name, Mode: unix.S_IFDIR, Ino: uint64(index + 1)}) {
 			break
 		}
