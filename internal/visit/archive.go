@@ -39,16 +39,33 @@ func (m *Member) SetRestoredSlot(next Slot, basis State) {
 // is being saved. A connection calls it once it is open in the slot and before its first command,
 // even if the visit is dirty, and again after an archive has been taken under it.
 func (m *Member) MarkDirty(used Slot) {
-	m.propose(func(state *State) {
-		if state.Slot == used {
-			state.addWriter(m.session.SessionID)
-			state.Generation++
-		}
+	m.update(func() {
+		m.refreshViewsLocked() // Most calls change nothing, which only current views can show.
+		m.proposeLocked(func(state *State) {
+			if state.Slot != used {
+				return
+			}
+			if state.addWriter(m.session.SessionID); state.IsArchiving {
+				state.IsArchiving, state.Generation = false, state.Generation+1
+			}
+		})
 	})
 }
 
+// BeginArchive returns the committed state. If that is dirty and has the slot source, it is a basis for SaveArchive.
+func (m *Member) BeginArchive(ctx context.Context, source Slot) (State, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.refreshViewsLocked()
+	if state, err := m.readCommittedStateLocked(ctx); err != nil || state.Slot != source || !state.IsDirty() {
+		return state, err
+	}
+	m.proposeLocked(func(state *State) { state.IsArchiving = state.IsArchiving || state.Slot == source })
+	return m.readCommittedStateLocked(ctx)
+}
+
 // SaveArchive streams content to two owners and makes it the visit's archive, which clears IsDirty and
-// frees the log and the previous archive. basis is a result of WaitForChanges, after which content was taken
+// frees the log and the previous archive. basis is a result of BeginArchive, after which content was taken
 // from basis.Slot while no connection that has called MarkDirty could run a command there.
 //
 // It returns ErrConflict if MarkDirty or a change of the slot has intervened, and ErrFull if content
@@ -56,7 +73,7 @@ func (m *Member) MarkDirty(used Slot) {
 func (m *Member) SaveArchive(ctx context.Context, basis State, content io.Reader) error {
 	isCurrent := func(state State) bool {
 		isSameSlot := state.Slot == basis.Slot || state.MissingSlot == basis.Slot
-		return basis.HasSlot() && isSameSlot && state.Generation == basis.Generation && state.Archive == basis.Archive
+		return basis.IsArchiving && isSameSlot && state.Generation == basis.Generation && state.Archive == basis.Archive
 	}
 	archive, err := m.writeArchive(ctx, content)
 	if err != nil {
@@ -67,6 +84,7 @@ func (m *Member) SaveArchive(ctx context.Context, basis State, content io.Reader
 	m.propose(func(state *State) {
 		if isCurrent(*state) {
 			state.Archive, state.Log, state.Writer, state.MissingSlot = archive, deltaLog{}, "", Slot{}
+			state.IsArchiving, state.Generation = false, state.Generation+1
 		}
 	})
 	m.mutex.Lock()

@@ -45,6 +45,8 @@ type entry struct {
 	key     Key
 	record  Record
 	promise ballot
+	// copiedBallot is that of the latest record from a repair or from the disk.
+	copiedBallot ballot
 	// loggedBallot and loggedPromise would survive a crash.
 	loggedBallot, loggedPromise ballot
 	// needsSync extends that to a loss of power.
@@ -166,6 +168,7 @@ func (c *memberConn) Read() (protocol.Message, error) {
 			Sequence: c.sequence, Promise: e.promise, Record: e.record, IsWriterConnected: e.isWriterConnected(),
 			HasToken: hasToken, IsContended: hasToken && len(e.waiters) > 0, IsLocked: !hasToken && (e.holder != nil || e.awaitsWriter(c)),
 			IsAlone:        hasToken && e.record.IsSplit && len(e.memberCounts) == 1,
+			IsUnaccepted:   e.record.hasState() && e.record.Ballot == e.copiedBallot && e.promise.isAbove(e.copiedBallot),
 			RemainingBytes: c.directory.usage.getRemainingBytes(e), Recovery: c.directory.recovery,
 		}
 		if !reflect.DeepEqual(c.sentView, &current) {

@@ -233,6 +233,28 @@ func TestNewDeploymentServesWhileAnOwnerHasNeverStarted(t *testing.T) {
 	})
 }
 
+func TestConnectionsOfADirtySlotProposeNothing(t *testing.T) {
+	runOnCluster(t, threeAgents, func(t *testing.T, c *modelCluster) {
+		markDirty := func() Record {
+			m, _ := c.enterVisit(t, newBinding(0))
+			m.KeepVisit()
+			m.propose(func(state *State) { state.Slot = testSlot })
+			m.MarkDirty(testSlot)
+			_, err := m.WaitForChanges(t.Context())
+			testenv.RequireNoError(t, err)
+			leaveVisit(m)
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			return m.record
+		}
+		markDirty()
+		second := markDirty()
+		if third := markDirty(); third.Ballot != second.Ballot || !third.IsDirty() {
+			t.Errorf("the third connection has left %+v, expected %+v", third, second)
+		}
+	})
+}
+
 func TestIntactOwnerVotesBesideAFailedOne(t *testing.T) {
 	runOnCluster(t, threeAgents, func(t *testing.T, c *modelCluster) {
 		owners := c.rankOwnerNames()
@@ -373,7 +395,7 @@ func TestArchiveReplacesTheLogUnlessACommandIntervenes(t *testing.T) {
 		version := commitDeltas(t, m, 900_000).Version
 		markDirty := func() State {
 			m.MarkDirty(slot)
-			state, err := m.WaitForChanges(t.Context())
+			state, err := m.BeginArchive(t.Context(), slot)
 			testenv.RequireNoError(t, err)
 			return state
 		}

@@ -355,15 +355,15 @@ func (c *modelConnection) runInSlot(state State) (isEnded bool, err error) {
 			c.observeLocked(slot.writes, len(c.confirmed)+1)
 		}
 	})
-	c.archiveSlot()
+	c.archiveSlot(state.Slot)
 	return true, err
 }
 
 // archiveSlot may destroy the slot afterwards.
-func (c *modelConnection) archiveSlot() {
+func (c *modelConnection) archiveSlot(source Slot) {
 	observer := c.proxies[c.drawInt(len(c.proxies))].Observe(NewKey(newBinding(0)))
 	defer observer.Leave()
-	basis, _, err := observer.ReadState(c.ctx)
+	basis, err := observer.BeginArchive(c.ctx, source)
 	var content string
 	c.update(func() {
 		if slot := c.slots[basis.Slot]; err == nil && slot != nil && slot.connectionCount == 0 {

@@ -40,10 +40,10 @@ func (m *Member) proposeLocked(change func(*State)) {
 	}
 }
 
-// isCommittedLocked reports whether a majority has accepted the member's record, and promised nothing since.
+// isCommittedLocked reports whether a majority has accepted the member's record.
 func (m *Member) isCommittedLocked() bool {
 	return m.hasQuorumLocked(func(owner *ownerLink) bool {
-		return owner.view.Record.Ballot == m.record.Ballot && (owner.view.Promise == m.record.Ballot || !m.record.hasState())
+		return owner.view.Record.Ballot == m.record.Ballot && !owner.view.IsUnaccepted
 	})
 }
 

@@ -144,6 +144,9 @@ func (d *Directory) mergeEntries(merged []repairedEntry) {
 		d.updateEntry(other.Key, func(e *entry) {
 			isNewer := other.Record.Ballot.isAbove(e.record.Ballot)
 			e.record, e.promise = mergeRecords(e.record, other.Record), getHigherBallot(e.promise, other.Promise)
+			if isNewer {
+				e.copiedBallot = e.record.Ballot
+			}
 			if isNewer && e.keeperCount == 0 {
 				ttl := cmp.Or(other.TTL, d.returnTTL)
 				d.stopExpiryLocked(e)

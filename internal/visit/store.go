@@ -182,7 +182,7 @@ func checkStoreVersion(transaction *bbolt.Tx) error {
 func (d *Directory) loadEntryLocked(stored storedEntry) {
 	e := d.ensureEntryLocked(stored.Key)
 	if stored.Record.Ballot.isAbove(e.record.Ballot) {
-		e.record, e.loggedBallot = stored.Record, stored.Record.Ballot
+		e.record, e.loggedBallot, e.copiedBallot = stored.Record, stored.Record.Ballot, stored.Record.Ballot
 		d.stopExpiryLocked(e)
 	}
 	e.promise = getHigherBallot(e.promise, getHigherBallot(stored.Promise, stored.Record.Ballot))

@@ -77,9 +77,10 @@ type State struct {
 	Authors [8]author `json:"authors,omitzero"`
 	// Archive, if it is set, replaces Log.
 	Archive Blob `json:"archive,omitzero"`
-	// Generation counts the calls of Member.MarkDirty.
-	Generation uint64 `json:"generation,omitempty"`
-	Slot       Slot   `json:"slot,omitzero"`
+	// IsArchiving is set from Member.BeginArchive until the next Member.MarkDirty, which raises Generation.
+	IsArchiving bool   `json:"archiving,omitempty"`
+	Generation  uint64 `json:"generation,omitempty"`
+	Slot        Slot   `json:"slot,omitzero"`
 	// SlotGeneration applies only while it names Slot.
 	SlotGeneration slotGeneration `json:"slot_generation,omitzero"`
 	// IsShared is set once a second connection uses Slot.
@@ -228,6 +229,8 @@ type view struct {
 	IsWriterConnected bool `json:"writer_connected,omitempty"`
 	// IsAlone tells the holder of a split visit's token that no other session is a member.
 	IsAlone bool `json:"alone,omitempty"`
+	// IsUnaccepted is set if the owner may have got Record after a higher promise, by a repair.
+	IsUnaccepted bool `json:"unaccepted,omitempty"`
 	// RemainingBytes is the size of the further deltas that the owner has space for.
 	RemainingBytes int64    `json:"remaining_bytes,omitempty"`
 	Recovery       recovery `json:"recovery,omitzero"`

@@ -106,7 +106,7 @@ func (a *Archiver) checkResult(job link.ArchiveJob, err error) (isDone bool) {
 func (a *Archiver) saveSlot(ctx context.Context, job link.ArchiveJob, expectNextMark func()) error {
 	member := a.visits.Observe(job.Key)
 	defer member.Leave()
-	basis, err := member.ReadCommittedState(ctx)
+	basis, err := member.BeginArchive(ctx, job.Slot)
 	if err != nil || basis.Slot != job.Slot || !basis.IsDirty() {
 		return err
 	}
