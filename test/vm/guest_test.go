@@ -56,8 +56,7 @@ func TestGuests(t *testing.T) {
 func runLabUp(t *testing.T, directory string, flags ...string) *cluster {
 	testenv.ReserveCores(t, guestLabCoreCount)
 	binary := labtest.Build(t)
-	// Learning from an emulated guest is the longest sequence of the suite, so it gets a higher CPU priority.
-	output, err := exec.Command("nice", append([]string{"-n", "-10", binary, "lab", "up", "--detach", "--dir", directory}, flags...)...).CombinedOutput()
+	output, err := exec.Command(binary, append([]string{"lab", "up", "--detach", "--dir", directory}, flags...)...).CombinedOutput()
 	if err != nil {
 		t.Fatalf("lab up: %v\n%s", err, output)
 	}

@@ -14,6 +14,7 @@ func requireController(t *testing.T, name string) {
 
 // No scan can see these pipes. The program is smaller than process 1, which must survive.
 func TestCgroupBoundsPipesInMessages(t *testing.T) {
+	requireHostRoot(t)
 	requireController(t, "memory")
 	client := logIn(t, startMachine(t, Options{Limits: Limits{MemoryBytes: 16 << 20, DiskBytes: 4 << 20}}), "root")
 	client.expectOutput(`echo kept >/tmp/a; head -c 63M /dev/zero >/dev/shm/a; head -c 49M /dev/zero >/run/a; head -c 9M /dev/zero >/dev/a`, "")
@@ -29,7 +30,7 @@ for _ in range(9):
 
 // RLIMIT_NPROC applies to each user id.
 func TestCgroupBoundsTheProcessesOfAllUsers(t *testing.T) {
-	testenv.RequireRoot(t)
+	requireHostRoot(t)
 	requireController(t, "pids")
 	client := logIn(t, startMachine(t, Options{Limits: Limits{ProcessCount: 64}}), "root")
 	client.expectOutput(`perl -MPOSIX -e 'for $id (1 .. 200) { pipe R, W; defined($pid = fork) or print($!), exit;

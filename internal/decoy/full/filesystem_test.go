@@ -5,11 +5,10 @@ import (
 	"os/exec"
 	"testing"
 
-	"decoysplice/internal/base/testenv"
 )
 
 func TestRootOnlyWritesToSysAreDenied(t *testing.T) {
-	testenv.RequireRoot(t)
+	requireHostRoot(t)
 	client := logIn(t, startMachine(t, Options{}), "root")
 	client.expectOutput("chmod 777 /sys 2>/dev/null; stat -c '%A %U %G' /sys; cat /sys/block/vda/ro", "dr-xr-xr-x root root\n0\n")
 	client.expectOutput("mkdir /sys/probe 2>&1; ls /sys | grep -cx 'block\\|kernel'", "mkdir: cannot create directory '/sys/probe': Operation not permitted\n2\n")

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -178,10 +179,10 @@ func createDirectoryOf(t *testing.T, hostID int) string {
 	return directory
 }
 
-// runTestsAsUser runs a copy of the test binary with a single user id.
-func runTestsAsUser(t *testing.T, hostID, innerID int, cacheDirectory string, arguments ...string) (string, error) {
+// newTestCommand runs a copy of the test binary with a single user id.
+func newTestCommand(t *testing.T, hostID, innerID int, cacheDirectory string, arguments ...string) *exec.Cmd {
 	t.Helper()
-	testenv.Require(t, sandbox.HasIDRanges(), "the test needs root")
+	requireHostRoot(t)
 	directory := createDirectoryOf(t, hostID)
 	executable, err := os.Executable()
 	testenv.RequireNoError(t, err)
@@ -189,33 +190,48 @@ func runTestsAsUser(t *testing.T, hostID, innerID int, cacheDirectory string, ar
 	testenv.RequireNoError(t, exec.Command("cp", executable, directory+"/machine.test").Run())
 
 	command := exec.CommandContext(t.Context(), directory+"/machine.test", arguments...)
-	command.Dir, command.Env = directory, append(os.Environ(), "TMPDIR="+directory, "XDG_CACHE_HOME="+cacheDirectory)
+	command.Dir, command.Env = directory, append(os.Environ(), "TMPDIR="+directory, "XDG_CACHE_HOME="+cacheDirectory, rootlessRunVariable+"=true")
 	idMap := []syscall.SysProcIDMap{{ContainerID: innerID, HostID: hostID, Size: 1}}
 	command.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags: unix.CLONE_NEWUSER, UidMappings: idMap, GidMappings: idMap, GidMappingsEnableSetgroups: true,
 		Credential: &syscall.Credential{Uid: uint32(innerID), Gid: uint32(innerID)},
 	}
-	output, err := command.CombinedOutput()
-	return string(output), err
+	return command
+}
+
+// rootlessRunVariable is set in the environment of newTestCommand.
+const rootlessRunVariable = "DECOYSPLICE_TEST_ROOTLESS"
+
+// requireHostRoot leaves a test out of the rootless repetition, whose parent process runs it.
+func requireHostRoot(t *testing.T) {
+	t.Helper()
+	if os.Getenv(rootlessRunVariable) != "" {
+		t.Skip("the parent process runs this test")
+	}
+	testenv.Require(t, sandbox.HasIDRanges(), "the test needs root")
 }
 
 func TestRootlessMachinePassesTheSameTests(t *testing.T) {
 	const hostID = 54321
-	testenv.Require(t, sandbox.HasIDRanges(), "the test needs root")
+	requireHostRoot(t)
 	cacheDirectory := createDirectoryOf(t, hostID) // so that the image is unpacked once
+	var runs sync.WaitGroup
 	for name, innerID := range map[string]int{"mapped to root": 0, "mapped to itself": hostID} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			if output, err := runTestsAsUser(t, hostID, innerID, cacheDirectory, "-test.skip=^TestRootless|^TestReal|^TestBusySlot|^TestFilesAreRecorded|^TestBuffers|^TestCgroup|^TestRootOnly|^TestReportsNameTheInput|^TestJobOfAShellKeeps|^TestKnownIssue"); err != nil {
-				t.Errorf("%v:\n%s", err, output)
+		command := newTestCommand(t, hostID, innerID, cacheDirectory, "-test.skip=^TestReal|^TestBuffers|^TestKnownIssue")
+		runs.Go(func() {
+			if output, err := command.CombinedOutput(); err != nil {
+				t.Errorf("%s: %v:\n%s", name, err, output)
 			}
 		})
 	}
+	t.Parallel() // The package's sequential tests continue meanwhile.
+	runs.Wait()
 }
 
 func TestRootlessMachineRefusesToMapHostRoot(t *testing.T) {
-	output, _ := runTestsAsUser(t, 0, 0, t.TempDir(), "-test.run=^TestSCPUpload$")
-	expectMatch(t, output, "maps the host's root")
+	t.Parallel()
+	output, _ := newTestCommand(t, 0, 0, t.TempDir(), "-test.run=^TestSCPUpload$").CombinedOutput()
+	expectMatch(t, string(output), "maps the host's root")
 }
 
 func TestUploadedScriptFindsTheInterfaceAndTheDaemons(t *testing.T) {

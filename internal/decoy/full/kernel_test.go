@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/decoy/sandbox"
 	"decoysplice/internal/protocol"
 )
@@ -31,7 +30,7 @@ func TestSlotWithoutAPersonaShowsTheKernelOfItsImage(t *testing.T) {
 }
 
 func TestRootOnlySocketCountersExcludeOtherSlots(t *testing.T) {
-	testenv.RequireRoot(t)
+	requireHostRoot(t)
 	machine := startMachine(t, Options{})
 	logIn(t, machine, "root").runCommand(`perl -e 'socket $s[$_], 2, 1, 0 for 1 .. 1000; fork and exit; sleep 600' &>/dev/null`)
 	expectMatch(t, logIn(t, machine, "root").runCommand("ss -s"), `(?m)^TCP: +\d \(estab 0, closed 0, orphaned 0, timewait 0\)$`)

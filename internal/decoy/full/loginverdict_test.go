@@ -11,7 +11,7 @@ import (
 )
 
 func TestRootOnlyLoginRulesAreThoseOfTheImage(t *testing.T) {
-	testenv.RequireRoot(t)
+	requireHostRoot(t)
 	machine := startMachine(t, Options{})
 	for name, test := range map[string]struct {
 		command, user string
@@ -39,7 +39,7 @@ func TestRootOnlyLoginRulesAreThoseOfTheImage(t *testing.T) {
 }
 
 func TestRootOnlyLoginCheckIsNotRecorded(t *testing.T) {
-	testenv.RequireRoot(t)
+	requireHostRoot(t)
 	var mutex sync.Mutex
 	var activities []event.Activity
 	machine, binding := startMachine(t, Options{NewDestination: func(string) audit.Destination {

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/base/testenv"
-	"decoysplice/internal/decoy/sandbox"
 )
 
 func TestClaimRestoresTheTimeSliceOfRunningPrograms(t *testing.T) {
@@ -30,7 +29,7 @@ func TestClaimRestoresTheTimeSliceOfRunningPrograms(t *testing.T) {
 }
 
 func TestBusySlotLosesPriorityUntilItIsIdle(t *testing.T) {
-	testenv.Require(t, sandbox.HasIDRanges(), "the test needs root")
+	requireHostRoot(t)
 	client := logIn(t, startMachine(t, Options{Limits: Limits{CPUPercent: 1}}), "root")
 	client.runCommand("setsid yes &>/dev/null &")
 	hasPolicy := func(policy string) func() bool {
@@ -56,7 +55,7 @@ func TestReplayRunsOnOneCPUUntilItsClaim(t *testing.T) {
 
 // On one CPU, each of the busy slots stays within its own limit.
 func TestBusySlotsYieldToOthersAndShareBySource(t *testing.T) {
-	testenv.Require(t, sandbox.HasIDRanges(), "the test needs root")
+	requireHostRoot(t)
 	if runtime.NumCPU() > 1 {
 		var cpus unix.CPUSet
 		testenv.RequireNoError(t, unix.SchedGetaffinity(0, &cpus))

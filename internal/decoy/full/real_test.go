@@ -9,14 +9,13 @@ import (
 	"testing"
 
 	"decoysplice/internal/base/testenv"
-	"decoysplice/internal/decoy/sandbox"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/adapters"
 )
 
 func startRealMachine(t *testing.T, name string, adapter protocol.Adapter) *Machine {
 	t.Helper()
-	testenv.Require(t, sandbox.HasIDRanges(), "the test needs root")
+	requireHostRoot(t)
 	return startMachine(t, Options{Real: true, Protocols: []string{name}, Adapters: map[string]protocol.Adapter{name: adapter}})
 }
 

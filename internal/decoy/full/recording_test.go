@@ -16,7 +16,7 @@ import (
 )
 
 func TestFilesAreRecordedWhenTheyRunAndKeepTheirMountPoint(t *testing.T) {
-	testenv.RequireRoot(t)
+	requireHostRoot(t)
 	t.Parallel()
 	var mutex sync.Mutex
 	var paths []string
@@ -62,7 +62,7 @@ func TestFilesAreRecordedWhenTheyRunAndKeepTheirMountPoint(t *testing.T) {
 
 // startRecordedSlot returns a slot whose first session is on leg 3, and the event.Origin of each report by its path.
 func startRecordedSlot(t *testing.T) (decoy.Slot, protocol.Binding, *sync.Map) {
-	testenv.RequireRoot(t)
+	requireHostRoot(t)
 	t.Parallel()
 	var origins sync.Map
 	storeOrigin := func(activity event.Activity) bool {

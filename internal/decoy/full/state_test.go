@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"decoysplice/internal/base/testenv"
-	"decoysplice/internal/decoy/sandbox"
 	"decoysplice/internal/decoy/sandbox/audit"
 	"decoysplice/internal/decoy/statedelta"
 	"decoysplice/internal/protocol"
@@ -116,7 +115,7 @@ func TestDeltasPrecedeLaterInputs(t *testing.T) {
 }
 
 func TestDeltasCreateEarlierAccountsAndLoginRecords(t *testing.T) {
-	testenv.Require(t, sandbox.HasIDRanges(), "the test needs root")
+	requireHostRoot(t)
 	runForEachShell(t, func(t *testing.T, openSession func(string) *shellClient) {
 		client := openSession("second")
 		client.applyDelta("",
@@ -232,7 +231,7 @@ func TestResetSlotHasNoEarlierExpectation(t *testing.T) {
 }
 
 func TestFilesOfDeltasAreNotRecorded(t *testing.T) {
-	testenv.Require(t, sandbox.HasIDRanges(), "the test needs root")
+	requireHostRoot(t)
 	t.Parallel()
 	var paths sync.Map
 	machine, binding := startMachine(t, Options{NewDestination: func(string) audit.Destination {
