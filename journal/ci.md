@@ -30,6 +30,16 @@ The race detector clears the shadow of an allocation over 64 KiB by mapping it a
 The capture packages allocate such buffers constantly, since the detector also empties `sync.Pool`. With `memset` instead,
 `capture/integration` fits in the race run, so the planned virtual time and in-memory network were not built.
 
+## Whole runs
+
+| Commit | Load average, with other work | Wall time | CPU time | Result |
+|---|---|---|---|---|
+| Before the redesign of visits | 100 to 135 | 596 s | 7,750 s | Three tests and the linters failed |
+| 3d18f868 | up to 145 | 825 s | 10,545 s | Several tests of the redesign failed |
+
+Both ended without `test-timing`, which a failure skips. No run had an idle machine, so the target is not yet measured.
+The longest sequences were `test/vm` (263 s under light load, 493 and 604 s in these runs) and `decoy/full`.
+
 ## Options that lost
 
 - **Larger `-p` and `-parallel` alone.** They multiply, know nothing of other stages or checkouts, and keep the idle labs.
@@ -37,6 +47,7 @@ The capture packages allocate such buffers constantly, since the detector also e
 - **All permits for a test with shipped timeouts.** It would drain the machine for as long as the longest running test. A last stage costs less.
 - **`go.etcd.io/gofail`.** It rewrites the source tree, and is controlled over HTTP, which the nodes' namespaces hide. Files beside the executable also work through `decoybench`.
 - **Defects as failpoints in the product.** They would put wrong code in its source.
+- **`nice -n -10` for the lab that learns from a guest.** It took 229 and 376 s, against 325 s without; the load decided.
 - **Shorter timeouts in the slowest tests.** Most are fault tests, whose timing must stay, and none but the guests is on the critical path.
 
 A semaphore inside `go test` can deadlock: waiting tests fill `-parallel`, and an admitted test cannot run its subtests.
@@ -50,7 +61,8 @@ Exactly then the admitted test is idle, so a waiter borrows its cores (`borrowId
 | Every sandbox test, in one manual run | `go test` had cgo on, and no `embedguest` tag | `docs/testing.md` has the command |
 | 12 tests of `capture/integration` with the race detector | 32 at once, and the page faults above | The threshold, and the Makefile's `-parallel` |
 | `TestObjectsThatALifecycleRuleDeletedDuringDowntimeHaveExpired` | It looked flaky, but failed 60 of 60 runs: its bucket answered 404 for listed objects, which had just become an outage | It deletes the objects, and fails 30 of 30 runs without the code that it tests |
-| `TestRootlessMachinePassesTheSameTests` | It repeated two new tests that need root | Its list of exclusions |
+| `TestRootlessMachinePassesTheSameTests` | Twice, it repeated new tests that need root | Each such test calls `requireHostRoot` and leaves the repetition itself |
+| `TestSnapshotFreezesProgramsUnnoticed`, 5 of 12 runs | A race in the product: `RunFrozen` returned before its tracer thread had exited. The next call took the traced programs for frozen, and they resumed during its snapshot | It waits for that exit; 12 of 12 completed runs pass |
 | `TestEventsSurviveTheCrashOfAnAgentThatCannotLog` | A race in the product: a slot's first scan reported a file that was still open | Fixed in the product |
 
 ## Changed tests
@@ -63,5 +75,5 @@ Exactly then the admitted test is idle, so a waiter borrows its cores (`borrowId
 | `TestInterruptedMigrationLeavesOneOwner` | The same faults for the first 256 epochs. It also requires that the last fault is reached |
 | Other patches in `test/faults`, and the checker's defects | The same values and code, behind failpoints |
 | The scripts of journal-7, journal-9 and journal-18 | `test/faults/knownissues_test.go`, with one attempt instead of three. journal-9 uses SMTP instead of SSH. Both stalls also require the reply after the pause, and without its pause the test of journal-18 fails |
-| The scripts of journal-32, 33, 63, 71 and reunion-1 | `test/e2e/knownissues_test.go`. journal-63 disables followers instead of pausing the host. reunion-1 kills the host instead of draining it, and fails with `id` in place of `tty` |
+| The scripts of journal-32, 33, 63 and 71 | `test/e2e/knownissues_test.go`. journal-63 disables followers instead of pausing the host. |
 | `TIMING_TESTS` in the Makefile | Unchanged, but they run last |

@@ -27,14 +27,21 @@ func (s *Sandbox) RunFrozen(run func() error) error {
 		return fmt.Errorf("the kernel lacks CONFIG_PROC_CHILDREN: %w", err)
 	}
 	result := make(chan error, 1)
+	var tracerID int
 	go runOnExitingThread(func() {
+		tracerID = unix.Gettid()
 		err := freezeDescendants(s.process.Pid)
 		if err == nil {
 			err = run()
 		}
 		result <- err
 	})
-	return <-result
+	err := <-result
+	// A later call would take the threads that are still traced for frozen, and they would then resume.
+	for unix.Tgkill(os.Getpid(), tracerID, 0) == nil {
+		time.Sleep(freezePollInterval)
+	}
+	return err
 }
 
 // runOnExitingThread must be the body of a goroutine. The exit of the thread detaches all of its
