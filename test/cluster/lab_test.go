@@ -60,7 +60,7 @@ func (u user) getStatus() (status lab.Status) {
 func countRunningNodes(status lab.Status) int {
 	count := 0
 	for _, node := range status.Nodes {
-		if arguments, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", node.PID)); strings.HasSuffix(string(arguments), node.Name+"\x00") {
+		if arguments, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", node.PID)); strings.Contains(string(arguments), "--name\x00"+node.Name+"\x00") {
 			count++
 		}
 	}
