@@ -19,7 +19,7 @@ func TestRootOnlyWritesToSysAreDenied(t *testing.T) {
 
 // systemd-nspawn gives a container such a /sys.
 func TestRootOnlySlotBootsOnAHostWithAPartialSys(t *testing.T) {
-	testenv.RequireRoot(t)
+	requireHostRoot(t)
 	const script = `mount -t tmpfs tmpfs /sys && mkdir /sys/block && exec "$0" -test.run='^TestRootOnlyWritesToSysAreDenied$'`
 	if output, err := exec.CommandContext(t.Context(), "unshare", "--mount", "sh", "-c", script, os.Args[0]).CombinedOutput(); err != nil {
 		t.Errorf("%v:\n%s", err, output)
