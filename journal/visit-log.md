@@ -76,7 +76,7 @@ The files of copies, backups, restores, reunions, stored files and earlier login
 
 `TestModel` runs eight connections under 14 faults for each seed, in virtual time. The seed fixes the choices, but not the scheduling of goroutines. It was written right after the mechanism, not before.
 It passed 100,000 seeds in 28 minutes on four cores, with 2.7 million confirmed writes. In 10,574 the visit was refused at the end, which the model permits only after a fault
-that may have destroyed all copies. After the last two fixes below it passed 8,000 again. CI runs 100.
+that may have destroyed all copies. After the last three fixes below it passed 10,000 again. CI runs 100.
 
 Eight builds with one check removed were run against it. Five failed within 80 seeds. Three passed 1,500:
 
@@ -88,6 +88,8 @@ Wrong guesses:
 - The first failures of the model were its own: it waited for repairs of destroyed blobs until the visit had expired.
 - A connection that had not logged in kept a visit with a slot, but let a log expire. An existing lab test found that.
 - The owners of a new deployment that started one by one waited for one that had never started.
+- Each connection to a slot raised a counter, so that an archive could detect it. 400 logins of one visit then competed for the record, and their test took
+  112 to 140 s. An archive now announces itself, and the others change nothing: 17 s, of which 11 s are the logins, against 4.7 s on 8d213c5.
 
 `TestVisitsMatchTheirModel` does the same on a lab, with terminals, signal keys, SFTP and uploads. It passed 6 seeds, of about a minute each.
 `TestVisitsOfTheReleaseKeepTheirFiles` upgrades a lab of 8d213c5 with 26 visits. It needs that binary, so CI does not run it.
