@@ -188,7 +188,6 @@ type leaseFlags uint8
 const (
 	leaseClaimed leaseFlags = 1 << iota
 	leaseRetained
-	leaseEscalated
 )
 
 func (f laneFrame) getLeaseFlags() leaseFlags {

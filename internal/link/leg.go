@@ -295,13 +295,6 @@ func (l *Leg) Retain() {
 	l.requestFlagsLocked(leaseRetained)
 }
 
-// RetainEscalated is Retain for an escalated session, whose slot outranks others.
-func (l *Leg) RetainEscalated() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.requestFlagsLocked(leaseRetained | leaseEscalated)
-}
-
 func (l *Leg) requestFlagsLocked(added leaseFlags) {
 	l.terms.flags |= added
 	if l.terms.flags != l.confirmedFlags && l.state < legSuspended {

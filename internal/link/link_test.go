@@ -134,7 +134,7 @@ type echoSession struct {
 	isClaimed atomic.Bool
 }
 
-func (*echoSession) Retain(bool) {}
+func (*echoSession) Retain() {}
 
 func (s *echoSession) Claim() bool {
 	s.isClaimed.Store(true)

@@ -46,7 +46,7 @@ type OpenRequest struct {
 	Ticket uint64 `json:"ticket,omitempty"`
 	// AccountQuery asks that slot for one message, a JSON protocol.StoredAccount.
 	AccountQuery *protocol.AccountQuery `json:"account_query,omitempty"`
-	// HasWrites ranks a speculative leg as a visit's state, which it is to save.
+	// HasWrites is set if Slot has a visit's writes.
 	HasWrites bool `json:"has_writes,omitempty"`
 	// JoinsVisit asks for a membership in the visit of Binding instead of a session.
 	JoinsVisit bool `json:"joins_visit,omitempty"`

@@ -19,7 +19,7 @@ type retainedSession struct {
 	handleRetain func()
 }
 
-func (s retainedSession) Retain(bool) { s.handleRetain() }
+func (s retainedSession) Retain() { s.handleRetain() }
 
 func (s *retainingServer) Open(ctx context.Context, request OpenRequest) (protocol.Conn, error) {
 	session, err := s.echoServer.Open(ctx, request)

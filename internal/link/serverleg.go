@@ -22,7 +22,7 @@ var (
 type LeasedConn interface {
 	// Claim reports false if the lease has already ended.
 	Claim() bool
-	Retain(isEscalated bool)
+	Retain()
 }
 
 // serverLeg is the server side of one decoy session. It is either the end of its
@@ -220,7 +220,7 @@ func applyFlags(session protocol.Conn, flags leaseFlags) leaseFlags {
 		}
 	}
 	if flags&leaseRetained != 0 {
-		leased.Retain(flags&leaseEscalated != 0)
+		leased.Retain()
 	}
 	return flags
 }

@@ -211,8 +211,8 @@ func (c *leasedConn) Claim() bool {
 	return isLive
 }
 
-func (c *leasedConn) Retain(isEscalated bool) {
-	c.table.retainSlot(c.lease, isEscalated)
+func (c *leasedConn) Retain() {
+	c.table.retainSlot(c.lease)
 	if leg := c.GetLeg(); leg != nil && c.lease.slot.decoy.host.keepsSlots() {
 		leg.Retain() // lets the slot outlive this process
 	}

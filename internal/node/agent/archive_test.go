@@ -18,7 +18,7 @@ func TestArchiveJobIsRepeatedUntilItsIdlePeriodIsConfirmed(t *testing.T) {
 		l.selectArchiver = func() func(link.ArchiveJob) { return func(job link.ArchiveJob) { jobs <- job } }
 		request := newRequest(1)
 		held := grantLease(t, l, request)
-		l.retainSlot(held, true)
+		l.retainSlot(held)
 		request.Returning, request.Slot = true, held.slot.name
 		var latest link.ArchiveJob
 		expectJobs := func(duration time.Duration, expectedSeconds ...int) {
@@ -61,7 +61,7 @@ func TestArchiveJobIsRepeatedUntilItsIdlePeriodIsConfirmed(t *testing.T) {
 		expectJobs(time.Minute)
 
 		request = newRequest(2)
-		request.Slot = leaveIdleSlot(t, l, 2, "raw", true).name
+		request.Slot = leaveIdleSlot(t, l, 2, "raw").name
 		changeSlot(link.SlotRenewUnwritten, 0)
 		expectJobs(time.Minute)
 	})

@@ -28,10 +28,9 @@ type poolUsage struct {
 
 func (u *poolUsage) isDominant(source netip.Addr) bool { return u.IsDominant(source, u.slotLimit) }
 
-// isMinor reports whether the slot's state is of little value: its session never
-// escalated, or its protocol runs no code of the attacker.
+// isMinor reports whether the slot's state is of little value: its protocol runs no code of the attacker.
 func (s *slot) isMinor() bool {
-	return s.hasOnlyWrites || s.key.Protocol == smtp.Name || s.key.Protocol == modbus.Name || s.key.Protocol == s7comm.Name
+	return s.key.Protocol == smtp.Name || s.key.Protocol == modbus.Name || s.key.Protocol == s7comm.Name
 }
 
 // evictionRank orders the slots that can yield to a request. The lowest goes first.
@@ -45,7 +44,6 @@ const (
 	rankConnectedOfDominantSource
 	rankIdleExcessMinor
 	rankIdle
-	rankSaving
 	rankConnected
 	rankProtected
 )
@@ -138,8 +136,6 @@ func (e evictionSearch) rankSlot(other *slot) evictionRank {
 		return e.rankIdleSlot(other)
 	case usage.isDominant(other.source) && !isOwn:
 		return rankConnectedOfDominantSource
-	case other.state == slotSaving && !requester.isMinor():
-		return rankSaving
 	case other.state == slotClaimed && e.weighSlot(other) >= fairshare.IdleBudget && (other.isMinor() || !requester.isMinor()):
 		return rankConnected
 	default:

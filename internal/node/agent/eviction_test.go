@@ -14,12 +14,12 @@ import (
 )
 
 // leaveIdleSlot runs a connection whose slot is retained.
-func leaveIdleSlot(t *testing.T, l *leaseTable, sourceIndex int, protocolName string, isEscalated bool) *slot {
+func leaveIdleSlot(t *testing.T, l *leaseTable, sourceIndex int, protocolName string) *slot {
 	t.Helper()
 	request := newRequest(sourceIndex)
-	request.Binding.Protocol, request.Speculative, request.HasWrites = protocolName, !isEscalated, true
+	request.Binding.Protocol = protocolName
 	held := grantLease(t, l, request)
-	l.retainSlot(held, isEscalated)
+	l.retainSlot(held)
 	l.releaseLease(held)
 	time.Sleep(time.Millisecond)
 	return held.slot
@@ -36,20 +36,19 @@ func countSpeculativeGrants(t *testing.T, l *leaseTable) int {
 
 func TestEvictionOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := newReadyLeaseTable(5, nil)
-		grantFollower := func(sourceIndex int, hasWrites bool) *slot {
+		l := newReadyLeaseTable(4, nil)
+		grantFollower := func(sourceIndex int) *slot {
 			request := newRequest(sourceIndex)
-			request.Speculative, request.HasWrites = true, hasWrites
+			request.Speculative = true
 			return grantLease(t, l, request).slot
 		}
-		saving := grantFollower(0, true)
-		olderIdle, newerIdle := leaveIdleSlot(t, l, 1, "ssh", true), leaveIdleSlot(t, l, 2, "ssh", true)
-		olderFollower, newerFollower := grantFollower(3, false), grantFollower(4, false)
+		olderIdle, newerIdle := leaveIdleSlot(t, l, 1, "ssh"), leaveIdleSlot(t, l, 2, "ssh")
+		olderFollower, newerFollower := grantFollower(3), grantFollower(4)
 		if count := countSpeculativeGrants(t, l); count != 0 {
 			t.Fatalf("speculation evicted %d slots", count)
 		}
-		order := []*slot{newerFollower, olderFollower, olderIdle, newerIdle, saving}
-		for requestIndex, evictedCount := range []int{1, 2, 3, 4, 5} {
+		order := []*slot{newerFollower, olderFollower, olderIdle, newerIdle}
+		for requestIndex, evictedCount := range []int{1, 2, 3, 4} {
 			grantLease(t, l, newRequest(10+requestIndex))
 			for index, target := range order {
 				if isEvicted := target.ctx.Err() != nil; isEvicted != (index < evictedCount) {
@@ -61,15 +60,15 @@ func TestEvictionOrder(t *testing.T) {
 }
 
 func TestMinorVisitsDoNotEraseEscalatedOnes(t *testing.T) {
-	for protocolName, isEscalated := range map[string]bool{"ssh": false, "modbus": true} {
+	for _, protocolName := range []string{"smtp", "modbus"} {
 		synctest.Test(t, func(t *testing.T) {
 			l := newReadyLeaseTable(40, nil)
 			var slots []*slot
 			for index := range 250 {
 				if index < 20 {
-					slots = append(slots, leaveIdleSlot(t, l, index, "ssh", true))
+					slots = append(slots, leaveIdleSlot(t, l, index, "ssh"))
 				} else {
-					slots = append(slots, leaveIdleSlot(t, l, index, protocolName, isEscalated))
+					slots = append(slots, leaveIdleSlot(t, l, index, protocolName))
 				}
 			}
 			for index, target := range slots {
@@ -114,15 +113,15 @@ func TestDepartedVisitsExceedTheLimitWhileTheHostHasResources(t *testing.T) {
 		const sessionLimit = 4
 		l := newReadyLeaseTable(sessionLimit, nil)
 		l.setUtilization(l.hosts[0], link.Utilization{HasSpareResources: true})
-		oldest := leaveIdleSlot(t, l, 0, "ssh", true)
+		oldest := leaveIdleSlot(t, l, 0, "ssh")
 		for index := range 5 * sessionLimit {
-			leaveIdleSlot(t, l, 1+index, "ssh", true)
+			leaveIdleSlot(t, l, 1+index, "ssh")
 		}
 		if oldest.ctx.Err() != nil {
 			t.Fatal("a visit was reset although its host has spare resources")
 		}
 		l.setUtilization(l.hosts[0], link.Utilization{})
-		if leaveIdleSlot(t, l, 100, "ssh", true); oldest.ctx.Err() == nil || len(l.fullSlots) != 5*sessionLimit+1 {
+		if leaveIdleSlot(t, l, 100, "ssh"); oldest.ctx.Err() == nil || len(l.fullSlots) != 5*sessionLimit+1 {
 			t.Errorf("the decoy has %d slots, expected the newest to replace the oldest", len(l.fullSlots))
 		}
 		l.setUtilization(l.hosts[0], link.Utilization{HasSpareResources: true})
@@ -141,7 +140,7 @@ func changeSlot(t *testing.T, l *leaseTable, sourceIndex int, target *slot, acti
 func TestVisitWithoutWritesIsEvictedFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newReadyLeaseTable(2, nil)
-		written, unwritten := leaveIdleSlot(t, l, 1, "raw", true), leaveIdleSlot(t, l, 2, "raw", true)
+		written, unwritten := leaveIdleSlot(t, l, 1, "raw"), leaveIdleSlot(t, l, 2, "raw")
 		changeSlot(t, l, 1, written, link.SlotRenew)
 		changeSlot(t, l, 1, written, link.SlotRenewUnwritten) // a delayed request
 		time.Sleep(time.Second)
@@ -157,7 +156,7 @@ func TestVisitWithoutWritesIsEvictedFirst(t *testing.T) {
 func TestFailoverDoesNotEvictItsOwnVisit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, request := newReadyLeaseTable(1, nil), newRequest(1)
-		retained := leaveIdleSlot(t, l, 1, "raw", true)
+		retained := leaveIdleSlot(t, l, 1, "raw")
 		request.Binding.Leg, request.Binding.IsReplacement = 1, true
 		if _, err := l.grantLease(t.Context(), request); err == nil || retained.ctx.Err() != nil {
 			t.Error("the replacement has evicted its visit's slot")
@@ -171,7 +170,7 @@ func TestOldestDepartedVisitIsResetFirst(t *testing.T) {
 		for request.Binding.Leg = 1; request.Binding.Leg <= 5; request.Binding.Leg++ {
 			grantLease(t, l, request)
 		}
-		older, newer := leaveIdleSlot(t, l, 1, "ssh", true), leaveIdleSlot(t, l, 2, "ssh", true)
+		older, newer := leaveIdleSlot(t, l, 1, "ssh"), leaveIdleSlot(t, l, 2, "ssh")
 		grantLease(t, l, newRequest(100))
 		grantLease(t, l, newRequest(101))
 		if older.ctx.Err() == nil || newer.ctx.Err() != nil {
@@ -183,7 +182,7 @@ func TestOldestDepartedVisitIsResetFirst(t *testing.T) {
 func TestProtectionLimitsAnEviction(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newReadyLeaseTable(1, nil)
-		leaveIdleSlot(t, l, 0, "raw", true)
+		leaveIdleSlot(t, l, 0, "raw")
 		for index, protection := range []link.Protection{link.ProtectVisits, link.ProtectConnections} {
 			request := newRequest(1 + index)
 			request.Protection = protection

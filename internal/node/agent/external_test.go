@@ -82,7 +82,7 @@ func TestVirtualMachineIsResetBetweenAttackers(t *testing.T) {
 	if _, err := handler.Open(t.Context(), newRequest(2)); err == nil {
 		t.Fatal("two attackers share the machine")
 	}
-	first.Retain(true)
+	first.Retain()
 	request.Returning, request.Slot = true, first.lease.slot.name
 	openEcho(t, handler, request).Close()
 	first.Close()
@@ -100,7 +100,7 @@ func TestDeadMachineOfADepartedVisitIsReset(t *testing.T) {
 	testenv.RequireNoError(t, err)
 	handler, request := startExternal(t, protocol.Full, "raw", config.ExternalService{Port: listener.Addr().(*net.TCPAddr).AddrPort().Port()}, "true"), newRequest(1)
 	first := waitForSession(t, handler, request).(*leasedConn)
-	first.Retain(true)
+	first.Retain()
 	first.Close()
 	listener.Close()
 	request.Returning, request.Slot = true, first.lease.slot.name

@@ -61,8 +61,6 @@ type slotState int
 const (
 	// slotSpeculative holds nothing that a replay cannot restore.
 	slotSpeculative slotState = iota
-	// slotSaving is an unclaimed follower with the writes of a cheap session.
-	slotSaving
 	slotClaimed
 	// slotIdle is retained and has no lease.
 	slotIdle
@@ -82,10 +80,7 @@ type slot struct {
 	state   slotState
 	// sessionIDs has an entry for each lease that a full slot has had.
 	sessionIDs []string
-	// hasOnlyWrites is set while the slot saves a cheap session's writes, and no
-	// session has escalated or returned to it.
-	hasOnlyWrites bool
-	isRetained    bool
+	isRetained bool
 	// isWritten and isReplaceable repeat what proxies have reported about the visit. Both can be unset.
 	isWritten, isReplaceable bool
 	// isSuspended is set while the slot is in the suspendedSlots of its host, and not in the slots of its decoy.
@@ -155,7 +150,7 @@ func (l *leaseTable) grantLease(ctx context.Context, request link.OpenRequest) (
 		if target.isSuspended && !l.resumeSlotLocked(target) {
 			return nil, fmt.Errorf("decoy %s has no capacity for a suspended slot: %w", member.Name, link.ErrHostNotReady)
 		}
-		target.hasOnlyWrites, target.isReplaceable, target.hasFailedSuspension = false, false, false
+		target.isReplaceable, target.hasFailedSuspension = false, false
 		target.setStateLocked(slotClaimed)
 	} else {
 		target = newSlot(member, request)
@@ -187,11 +182,8 @@ func buildSlot(member *decoyState, name visit.Slot, key visit.Key) *slot {
 
 func newSlot(member *decoyState, request link.OpenRequest) *slot {
 	created := buildSlot(member, request.GetNewSlotName(), visit.NewKey(request.Binding))
-	switch {
-	case !request.Speculative:
+	if !request.Speculative {
 		created.state = slotClaimed
-	case request.HasWrites:
-		created.state, created.hasOnlyWrites = slotSaving, true
 	}
 	return created
 }

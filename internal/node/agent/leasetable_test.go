@@ -43,7 +43,7 @@ func TestReturnTTLCountsFromTheLastSession(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, request := newReadyLeaseTable(1, nil), newRequest(1)
 		held := grantLease(t, l, request)
-		l.retainSlot(held, true)
+		l.retainSlot(held)
 		request.Returning, request.Slot = true, held.slot.name
 		for range 2 {
 			time.Sleep(2 * returnTTL)
@@ -63,7 +63,7 @@ func TestZeroReturnTTLRetainsNothing(t *testing.T) {
 	l := newReadyLeaseTable(1, nil)
 	l.returnTTL = 0
 	held := grantLease(t, l, newRequest(1))
-	if l.retainSlot(held, true); held.slot.isRetained {
+	if l.retainSlot(held); held.slot.isRetained {
 		t.Error("the slot was retained")
 	}
 }
@@ -84,7 +84,7 @@ func TestRandomOperationsKeepTheInvariants(t *testing.T) {
 				l.claimLease(held)
 				claimed[held] = held.ctx.Err() == nil
 			case 1:
-				l.retainSlot(held, true)
+				l.retainSlot(held)
 			case 2:
 				l.releaseLease(held)
 				delete(claimed, held)
@@ -130,8 +130,8 @@ func TestLateRetentionDestroysNoOtherSlotOfTheVisit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, request := newReadyLeaseTable(2, nil), newRequest(1)
 		request.Binding.Leg = 1
-		stale, current := grantLease(t, l, request), leaveIdleSlot(t, l, 1, "raw", true)
-		l.retainSlot(stale, true)
+		stale, current := grantLease(t, l, request), leaveIdleSlot(t, l, 1, "raw")
+		l.retainSlot(stale)
 		l.releaseLease(stale)
 		changeSlot(t, l, 1, stale.slot, link.SlotDiscard)
 		if current.ctx.Err() != nil || stale.slot.ctx.Err() == nil {

@@ -25,7 +25,7 @@ func TestDepartedVisitsLeaveAHostUnderPressureBelowItsSessionLimit(t *testing.T)
 			t.Helper()
 			l.setUtilization(host, link.Utilization{CanSuspend: true, CanShutDown: true, HasSpareResources: true, Pressure: pressure})
 			for range count {
-				added := leaveIdleSlot(t, l, len(slots), "raw", true)
+				added := leaveIdleSlot(t, l, len(slots), "raw")
 				synctest.Wait()
 				slots = append(slots, added)
 			}

@@ -72,7 +72,7 @@ func TestWholeMachinesAreResetAheadOfDemand(t *testing.T) {
 				missCount++
 				continue
 			}
-			l.retainSlot(held, true)
+			l.retainSlot(held)
 			time.AfterFunc(time.Second, func() { l.releaseLease(held) })
 		}
 		if missCount > visitCount/100 || followerCount != 30 {
@@ -85,7 +85,7 @@ func TestOnlyWholeMachineKeepsItsVisitUntilAnotherWaitsForTheReset(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		l := startWholeMachines(t, 1)
 		first := leaseCleanMachine(t, l, 1, false)
-		l.retainSlot(first, true)
+		l.retainSlot(first)
 		l.releaseLease(first)
 		time.Sleep(returnTTL / 2)
 		if first.slot.ctx.Err() != nil {
@@ -106,11 +106,11 @@ func TestReserveResetsNoWrittenVisitWithoutDemand(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := startWholeMachines(t, 2)
 		older, request := leaseCleanMachine(t, l, 1, false), newRequest(2)
-		l.retainSlot(older, true)
+		l.retainSlot(older)
 		l.releaseLease(older)
-		request.Decoy, request.Speculative, request.HasWrites = "1", true, true
+		request.Decoy, request.Speculative = "1", true
 		upload := grantLease(t, l, request)
-		l.retainSlot(upload, false)
+		l.retainSlot(upload)
 		l.releaseLease(upload)
 		if older.slot.ctx.Err() != nil || upload.slot.ctx.Err() != nil {
 			t.Errorf("the older visit has the error %v and the upload %v, expected neither to end", older.slot.ctx.Err(), upload.slot.ctx.Err())

@@ -68,21 +68,18 @@ func (l *leaseTable) findSlotLocked(request link.OpenRequest) (*slot, error) {
 
 // retainSlot keeps the lease's slot for returnTTL after its last lease. Only the
 // visit's owners know which of its retained slots is current.
-func (l *leaseTable) retainSlot(held *lease, isEscalated bool) {
+func (l *leaseTable) retainSlot(held *lease) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	target := held.slot
 	if l.returnTTL <= 0 || target.decoy.Tier != protocol.Full || held.ctx.Err() != nil {
 		return
 	}
-	if isEscalated || !target.isRetained {
-		target.hasOnlyWrites = !isEscalated
-	}
 	if !target.isRetained {
 		l.relieveHostLocked(target)
 	}
 	target.isRetained, l.fullSlots[target.name] = true, target
-	target.setStateLocked(max(target.state, slotSaving))
+	target.setStateLocked(max(target.state, slotClaimed))
 	l.restoreReserveLocked(target)
 }
 

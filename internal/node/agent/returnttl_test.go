@@ -13,7 +13,7 @@ func TestIdleSlotFollowsOnlyARaisedReturnTTL(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			l := newReadyLeaseTable(1, nil)
 			held := grantLease(t, l, newRequest(1))
-			l.retainSlot(held, true)
+			l.retainSlot(held)
 			l.releaseLease(held)
 			time.Sleep(time.Minute)
 			(&Agent{table: l, visits: visit.NewDirectory(returnTTL)}).SetReturnTTL(changedTTL)

@@ -91,7 +91,7 @@ func TestGuestIsResetAfterItsLifetimeAndItsLastVisit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := startFakeGuest(t)
 		held := grantLease(t, g.table, newRequest(1))
-		g.table.retainSlot(held, true)
+		g.table.retainSlot(held)
 		g.expectResetCountAfter(t, time.Hour, 1)
 		if load := g.getLoad(); !load.IsResetDue || load.Speed.CommandTime != fakeCommandTime {
 			t.Errorf("the load is %+v, expected a drain and the command time %s", load, fakeCommandTime)

@@ -40,7 +40,7 @@ func TestSlotsThatCannotBeSuspendedAreEvictedLast(t *testing.T) {
 		addVisits := func(count int, hasPrograms bool, expectedLossCount int) {
 			t.Helper()
 			for range count {
-				added := leaveIdleSlot(t, l, len(slots), "raw", true)
+				added := leaveIdleSlot(t, l, len(slots), "raw")
 				slots, isBusy[added.id] = append(slots, added), hasPrograms
 				expectLosses(expectedLossCount)
 			}
@@ -74,7 +74,7 @@ func TestConnectedVisitWithAProgramYieldsWithoutLoss(t *testing.T) {
 		}
 		l.setUtilization(host, link.Utilization{CanSuspend: true, CanShutDown: true})
 		connected := grantLease(t, l, newRequest(0))
-		l.retainSlot(connected, true)
+		l.retainSlot(connected)
 		time.Sleep(returnTTL / 2)
 		grantLease(t, l, newRequest(1))
 		synctest.Wait()
@@ -92,8 +92,8 @@ func TestDepartedVisitWaitsForTheRestartOfItsHost(t *testing.T) {
 		l := newReadyLeaseTable(3, nil)
 		host := l.hosts[0]
 		l.setUtilization(host, link.Utilization{CanSuspend: true})
-		written, unwritten, connected := leaveIdleSlot(t, l, 0, "raw", true), leaveIdleSlot(t, l, 1, "raw", true), grantLease(t, l, newRequest(2))
-		l.retainSlot(connected, true)
+		written, unwritten, connected := leaveIdleSlot(t, l, 0, "raw"), leaveIdleSlot(t, l, 1, "raw"), grantLease(t, l, newRequest(2))
+		l.retainSlot(connected)
 		unwritten.isReplaceable = true
 		backend := &bundledBackend{table: l, host: host}
 		backend.client.Store(new(link.Client))
@@ -145,7 +145,7 @@ func TestLateFailureOfAnEarlierSuspensionKeepsTheSlot(t *testing.T) {
 	for _, canSave := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			l := newReadyLeaseTable(1, nil)
-			host, departed := l.hosts[0], leaveIdleSlot(t, l, 0, "raw", true)
+			host, departed := l.hosts[0], leaveIdleSlot(t, l, 0, "raw")
 			unanswered := make(chan uint64, 2)
 			host.requestSuspension = func(frameType link.FrameType, id uint64) {
 				if frameType == link.FrameSuspend {

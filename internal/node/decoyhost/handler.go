@@ -90,7 +90,7 @@ func (c leasedConn) Claim() bool {
 	return true
 }
 
-func (c leasedConn) Retain(bool) { c.host.retainSlot(c.slot) }
+func (c leasedConn) Retain() { c.host.retainSlot(c.slot) }
 
 // resolveSlot returns the existing slot of a returning session, or else a new one.
 func (a *agentHandler) resolveSlot(ctx context.Context, machine *full.Machine, request link.OpenRequest) (decoy.Slot, error) {

@@ -13,7 +13,7 @@ import (
 func (e *effects) RetainLeg(id session.LegID) {
 	l, v := e.legs[id], &e.visit
 	if v.slot, v.isDirty = l.request.Slot, false; v.slot == (visit.Slot{}) {
-		l.lease.RetainEscalated()
+		l.lease.Retain()
 		v.slot, v.isSlotPending = visit.Slot{Decoy: l.lease.Decoy(), SessionID: e.binding.SessionID, Leg: int(id)}, true
 		v.member.SetSlot(v.slot, e.machine.GetLogVersion())
 	}

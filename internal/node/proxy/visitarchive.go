@@ -150,7 +150,7 @@ type restoredSlot struct {
 }
 
 func (s restoredSlot) Retain() visit.Slot {
-	s.RetainEscalated()
+	s.Lease.Retain()
 	s.connection.server.metrics.archives.Increment("restored")
 	return s.name
 }

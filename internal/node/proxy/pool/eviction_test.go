@@ -24,7 +24,7 @@ func TestOnlyASessionWithoutASlotEvictsAVisit(t *testing.T) {
 		request := newRequest(protocol.Full)
 		request.Exclude = []string{names[index%2]} // A hedged open would occupy a second slot.
 		lease := openLease(t, p, request)
-		lease.RetainEscalated()
+		lease.Retain()
 		readSlotID(t, lease)
 		lease.Close()
 		request.Slot = visit.Slot{Decoy: lease.Decoy(), SessionID: request.Binding.SessionID}
