@@ -45,6 +45,12 @@ The log now gets the connections' transcripts, which an escalation replays in or
 its history was partial and unverified, and had to succeed. This one compares every reply, and gives up after an overlap or a write without a reply.
 It omits idle time, like any replay, so a key that has expired unread returns in the slot.
 
+**A slot that was still applying the log.** The first version promoted a slot that had only been sent the other connections' deltas, if no reply was due from it.
+An independent tester (a model) lost files in three ways: by a second login, by a proxy's crash, and by a delta that failed. The simulator had checked what a leg was sent, not what it had applied.
+A state check now follows those deltas, also where its verdict cannot count.
+
+**A background job** is in no delta, so the next login missed it, as the same tester found. Its session is now handed off at the close. Without a free slot, the job stays invisible.
+
 **Commands that outlive their connection** used to run in a slot. The emulator now finishes them, for up to 10 minutes, after the socket has closed.
 A command that the emulator refuses does not run at all if its client resets the connection before the handoff.
 

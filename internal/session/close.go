@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/protocol"
 )
 
@@ -33,6 +34,21 @@ const (
 
 // IsClosed reports whether the conversation is over. Effects.Finish follows the primary's last delta.
 func (m *Machine) IsClosed() bool { return m.closeReason != "" }
+
+// jobTrigger hands off a session that leaves a background job, which no delta describes.
+var jobTrigger = &rules.Trigger{Rule: "background job", HoldTimeout: rules.DefaultHoldTimeout}
+
+// requestClose is beginClose after an attempt to move running jobs to a slot, where later connections see them.
+func (m *Machine) requestClose(reason string) {
+	switch hasJob := m.options.Retention && m.now < m.voters.jobEndTime && !m.visit.isStale; {
+	case m.requestedClose != "" || m.closeReason != "":
+	case hasJob && m.tier == protocol.Cheap && m.isReplayable() && m.isLeaderOfVisit():
+		m.requestedClose, m.visit.isYielding = reason, true
+		m.beginHold(phaseHoldingTrigger, jobTrigger, "", m.options.UnsupportedTimeout)
+	default:
+		m.beginClose(reason)
+	}
+}
 
 func (m *Machine) beginClose(reason string) {
 	if m.closeReason != "" {
@@ -90,10 +106,14 @@ func (m *Machine) isReadOnly(x *exchange) bool {
 
 func (m *Machine) advanceClose() {
 	switch {
+	case m.requestedClose != "":
+		if !m.handoff.phase.isHolding() && m.durableEpoch == m.epoch {
+			m.beginClose(m.requestedClose)
+		}
 	case m.primary != nil && m.primary.ended && m.primary.getQueuedSize() == 0 && m.undeliveredSize == 0:
-		m.beginClose("decoy closed")
+		m.requestClose("decoy closed")
 	case m.inputs.halfClosed && (m.isAnswered() && m.inputs.size+m.undeliveredSize == 0 && !m.inputs.hasTypeAhead || m.now >= m.getHalfCloseDeadline()):
-		m.beginClose("attacker closed")
+		m.requestClose("attacker closed")
 	case m.inputs.halfClosed:
 		m.scheduleWakeup(m.getHalfCloseDeadline())
 	}

@@ -117,6 +117,30 @@ func TestTriggerTravelsWithTheStateCheck(t *testing.T) {
 	}
 }
 
+func TestSlotIsPromotedOnlyAfterItHasAppliedTheLog(t *testing.T) {
+	h := newVisitHarness(t)
+	h.applyPeerDelta(1)
+	h.sendOnChannel(0, "unknown", protocol.Submit)
+	h.printOnChannel(0, 0, "failure", protocol.End|protocol.Unsupported)
+	h.effects = nil
+	h.openLeg(1)
+	h.expectEffects("send 1 delta peer", "send 1 check", "send 1 unknown")
+	h.machine.HandleOutput(h.now, 1, protocol.NewStateVerdict(""))
+	h.expectEffects("retain 1", "commit decoy1 handoff")
+}
+
+func TestSessionThatLeavesAJobIsHandedOffAtItsClose(t *testing.T) {
+	h := newVisitHarness(t)
+	h.runExchange("job 1m", "started")
+	h.machine.HandleDisconnect(h.now, "reset")
+	h.expectEffects("open 1 full")
+	h.openLeg(1)
+	h.sendReply(1, "started")
+	h.expectEffects("send 1 job 1m", "retain 1", "commit decoy1 handoff")
+	h.machine.HandleCommitDurable(1)
+	h.expectEffects("close 0", "close 1", "finish reset")
+}
+
 func TestSlotThatLagsIsCheckedOnlyBeforeTheLastCommand(t *testing.T) {
 	h := newVisitHarness(t)
 	h.runWrite()

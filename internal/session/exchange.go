@@ -178,7 +178,7 @@ func (m *Machine) inspectOutput(x *exchange, output protocol.Message) {
 	if x.unsupported && (x.isRefused || !output.IsRefusal()) || !isUnsupported && (x.escalated || x.vote != nil || x.isEcho(output)) {
 		return
 	}
-	if status := m.visit.status; output.Has(protocol.Approximate) && status.IsSplit && !status.MayReunite {
+	if output.Has(protocol.Approximate) && !m.isLeaderOfVisit() {
 		return // The reply is true, and a handoff would close another connection of the visit.
 	}
 	trigger := m.rules.InspectOutput(output)

@@ -26,7 +26,8 @@ func (m *Machine) CloseAsIdle(now time.Duration, reason string, notices []protoc
 			m.effects.Deliver(notice)
 		}
 	}
-	if m.HandleDisconnect(now, reason); m.closeDeadline > now+hangUpTimeout {
+	m.now = now
+	if m.beginClose(reason); m.closeDeadline > now+hangUpTimeout {
 		m.closeDeadline = now + hangUpTimeout
 	}
 }

@@ -59,6 +59,8 @@ type Machine struct {
 	// firstIndependentLegID is the first leg that was opened after the last counted failure.
 	firstIndependentLegID LegID
 
+	// requestedClose is the closeReason of a session that waits for a last handoff.
+	requestedClose string
 	// closeReason is set once the conversation is over.
 	closeReason   string
 	closeCause    CloseCause
@@ -213,7 +215,7 @@ func (m *Machine) HandleDelivered(size int) { m.undeliveredSize -= size }
 // HandleDisconnect reports that the attacker can no longer be reached.
 func (m *Machine) HandleDisconnect(now time.Duration, reason string) {
 	m.now = now
-	m.beginClose(reason)
+	m.requestClose(reason)
 }
 
 // IsOutputQueueFull reports whether the caller must stop reading from leg id.

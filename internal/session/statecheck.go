@@ -18,18 +18,21 @@ const verdictLimit = 4 << 10
 // checkState tracks the protocol.NewStateCheck inputs of a follower.
 type checkState struct {
 	// isDue is set if the follower's state may have departed from the primary's since the last check.
-	isDue        bool
-	pendingCount int
+	isDue bool
+	// hasUnconfirmedDeltas is set if a slot has been sent another connection's delta since the last check.
+	hasUnconfirmedDeltas bool
+	// pending has an element for each awaited verdict. It is false for one that only confirms deltas.
+	pending []bool
 }
 
 func (m *Machine) handleVerdict(l *leg, verdict protocol.Message) {
 	switch {
-	case l.check.pendingCount == 0:
+	case len(l.check.pending) == 0:
 		m.failLeg(l, errors.New("the decoy has sent a verdict without a state check"))
-	case len(verdict.Data) > 0 && l.isFollower():
+	case len(verdict.Data) > 0 && l.check.pending[0] && l.isFollower():
 		m.dropFollower(l, event.Divergence{Diff: "the state differs\n" + string(verdict.Data[:min(len(verdict.Data), verdictLimit)])}, nil)
 	default:
-		l.check.pendingCount--
+		l.check.pending = l.check.pending[1:]
 	}
 }
 
@@ -42,7 +45,7 @@ func (m *Machine) verifyDeltas(l *leg) {
 
 // isStateVerified reports whether l is known to have what the session has appended to the visit's log.
 func (m *Machine) isStateVerified(l *leg) bool {
-	return l.check.pendingCount == 0 && (!l.isEmulator() || l.deltas.consumed == m.log.accepted && !m.visit.hidden.isSet)
+	return len(l.check.pending) == 0 && !l.check.hasUnconfirmedDeltas && (!l.isEmulator() || l.deltas.consumed == m.log.accepted && !m.visit.hidden.isSet)
 }
 
 // replayStateEntry applies entry, a delta or a quota, to follower l, unless it is too early for it.
@@ -74,6 +77,7 @@ func (m *Machine) replayStateEntry(l *leg, entry transcript.Entry) bool {
 		m.checkIdleState(l, entry)
 		l.replay.dueTime = max(l.replay.dueTime, m.now) + entry.Debt - l.replay.replayedTime
 		m.sendStateInput(l, input)
+		l.check.hasUnconfirmedDeltas = l.check.hasUnconfirmedDeltas || l.tier == protocol.Full && input.Kind == protocol.KindDelta
 	}
 	return l.isFollower()
 }
@@ -93,6 +97,9 @@ func (m *Machine) checkIdleState(l *leg, entry transcript.Entry) {
 	if !isDeferred && len(l.replay.channels) == 0 && entry.Time >= m.voters.jobEndTime && !isFileAccess(input) {
 		m.sendStateCheck(l)
 	}
+	if !input.IsStateMessage() {
+		l.confirmDeltas()
+	}
 	// An interrupted command may have run further than on the primary, which no delta shows.
 	l.check.isDue = l.check.isDue || isSignalKey(input) && m.log.accepted.count > 0 && !m.visit.isStale && l.tier == protocol.Full
 }
@@ -103,15 +110,25 @@ func (m *Machine) checkFinalState(l *leg) {
 	isUnsettled := func(x *exchange) bool {
 		return x.submitted && (!x.maySleep || m.primary == nil || !m.primary.ensureChannel(x.channel).actual.isEmpty())
 	}
-	if !slices.ContainsFunc(m.exchanges, isUnsettled) {
+	if !slices.ContainsFunc(m.exchanges, isUnsettled) && m.now >= m.voters.jobEndTime {
 		m.sendStateCheck(l)
 	}
+	l.confirmDeltas()
 }
 
 // sendStateCheck does nothing after a handoff, since no delta describes the writes of a full machine.
 func (m *Machine) sendStateCheck(l *leg) {
 	if m.tier == protocol.Cheap && l.check.isDue && !l.hasHeadInput {
-		l.check = checkState{pendingCount: l.check.pendingCount + 1}
+		l.check = checkState{pending: append(l.check.pending, true)}
+		l.sendMessage(protocol.NewStateCheck())
+	}
+}
+
+// confirmDeltas keeps l from becoming the visit's slot before it has applied the log. The verdict
+// shows that even where the states cannot be compared, since a slot closes after a delta that fails.
+func (l *leg) confirmDeltas() {
+	if l.check.hasUnconfirmedDeltas {
+		l.check.hasUnconfirmedDeltas, l.check.pending = false, append(l.check.pending, false)
 		l.sendMessage(protocol.NewStateCheck())
 	}
 }

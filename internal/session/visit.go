@@ -184,6 +184,9 @@ func (m *Machine) resolveVisitBlock() {
 	}
 }
 
+// isLeaderOfVisit reports whether every other connection of the visit could follow a handoff.
+func (m *Machine) isLeaderOfVisit() bool { return !m.visit.status.IsSplit || m.visit.status.MayReunite }
+
 // mayHandOff reports whether a slot with the session's state would have all writes of its visit.
 func (m *Machine) mayHandOff() bool {
 	v := &m.visit

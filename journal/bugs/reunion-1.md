@@ -20,4 +20,7 @@ whose replies on an emulator lack the other connection.
 Without the move to a slot, though, the first escalation after a write closes every reader that has seen the earlier state, which is the more common case.
 Either terminal can be the one that moves.
 
+A connection that has written cannot follow another either. In 8d213c5, a second writer waited up to 50 s for a slot instead, so after a short shortage both worked.
+Left to try: replay only the open channels in the visit's slot, since the log has the effects of the closed ones. That weakens the rule that every reply is verified.
+
 `TestKnownIssueOfATerminalThatCannotFollowIntoASlot` expects the close.

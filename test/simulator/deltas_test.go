@@ -125,9 +125,17 @@ func (c *checker) checkConfirmation(output protocol.Message, owner *leg) {
 	}
 }
 
+// checkAppliedLog requires that next, a slot, has applied the peer's deltas, and not only been sent them.
+func (c *checker) checkAppliedLog(next *leg) {
+	for _, entry := range c.proxy.visit.entries {
+		if name := string(entry.Operations); next.retained && !entry.IsOwn && !slices.Contains(next.instance.writes, name) {
+			c.reportf(invariantLog, "leg %d becomes the visit's slot before it has applied %s", next.id, name)
+		}
+	}
+}
+
 // checkSlotState runs at a handoff. The slot of a sequential client must have the writes of each finished command.
 func (c *checker) checkSlotState(next *leg) {
-	c.checkCurrent(next)
 	if first := c.attacker.clients[0]; len(c.attacker.clients) > 1 || first.pipelined || first.transfersFiles {
 		return
 	}

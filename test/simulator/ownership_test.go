@@ -89,6 +89,7 @@ func (c *checker) checkCommit(commit event.Commit, sequence int) {
 			}
 		}
 	}
+	c.checkAppliedLog(next)
 	c.coverage["commit: "+commit.Cause+" to "+commit.Tier]++
 	if commit.Cause == event.CauseFailover {
 		c.checkFailover(next)

@@ -62,6 +62,22 @@ func TestLongSessionsAreHandedOffWithTheirWrites(t *testing.T) {
 	runChecks(t, lab.Options{}, map[string]map[string]func(visitor){"ssh": checks})
 }
 
+func TestNextLoginsFindWhatAnEmulatorHasLeft(t *testing.T) {
+	t.Parallel()
+	v := startCluster(t, lab.Options{CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
+	uploader := v.withSource(1)
+	connection := uploader.openMultiplexer()
+	connection.uploadRandomFile("/tmp/f", 60_000_000)
+	connection.runCommand("echo last > /tmp/g")
+	connection.socket.Close()
+	v.expectOnce("sleep 600 > /dev/null 2>&1 & echo $! > /tmp/pid", "")
+	v.waitForCloses()
+
+	v.expectOnce("kill -0 $(cat /tmp/pid); echo $?; pgrep -c sleep", "0\n1")
+	uploader.openMultiplexer() // The next login hands it off while its slot still has to apply the log.
+	expectEqual(t, uploader.openMultiplexer().runCommand("cat /tmp/g; wc -c < /tmp/f"), "last\n60000000")
+}
+
 func TestWritersTakeNoSlotFromEscalations(t *testing.T) {
 	t.Parallel()
 	v := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")

@@ -108,7 +108,7 @@ func TestReserveResetsNoWrittenVisitWithoutDemand(t *testing.T) {
 		older, request := leaseCleanMachine(t, l, 1, false), newRequest(2)
 		l.retainSlot(older)
 		l.releaseLease(older)
-		request.Decoy, request.Speculative = "1", true
+		request.Decoy = "1"
 		upload := grantLease(t, l, request)
 		l.retainSlot(upload)
 		l.releaseLease(upload)

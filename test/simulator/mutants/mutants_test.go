@@ -101,7 +101,7 @@ var mutants = []struct {
 	},
 	{
 		name: "promotion before the verdict", invariant: "no state is rolled back",
-		replacement: labtest.Replacement{File: "internal/session/statecheck.go", Old: "l.check.pendingCount == 0 && "},
+		replacement: labtest.Replacement{File: "internal/session/statecheck.go", Old: "len(l.check.pending) == 0 && "},
 	},
 }
 
