@@ -66,9 +66,15 @@ func freezeDescendants(pid int) error {
 	isVisited, startTime := map[int]bool{}, time.Now()
 	for {
 		var tracees []int
-		visitedCount := len(isVisited)
+		var traceErr error
+		isComplete := true
 		for _, threadID := range listDescendantThreads(pid) {
 			if isVisited[threadID] {
+				continue
+			}
+			// The guest serves no request until its child has called execve, so that child must run on.
+			if isComplete = false; hasSameExecutable(threadID, pid) {
+				time.Sleep(freezePollInterval)
 				continue
 			}
 			isVisited[threadID] = true
@@ -76,16 +82,26 @@ func freezeDescendants(pid int) error {
 			case err == nil:
 				tracees = append(tracees, threadID)
 			case mayRunUntraced(threadID):
-				return fmt.Errorf("trace thread %d: %w", threadID, err)
+				traceErr = fmt.Errorf("trace thread %d: %w", threadID, err)
 			}
 		}
-		if len(isVisited) == visitedCount {
+		if isComplete {
 			return nil
 		}
-		if err := waitForStops(tracees, startTime); err != nil {
+		err := errors.Join(traceErr, waitForStops(tracees, startTime))
+		for _, threadID := range tracees {
+			restartSystemCall(threadID)
+		}
+		if err != nil {
 			return err
 		}
 	}
+}
+
+func hasSameExecutable(firstID, secondID int) bool {
+	first, firstErr := os.Stat(fmt.Sprint("/proc/", firstID, "/exe"))
+	second, secondErr := os.Stat(fmt.Sprint("/proc/", secondID, "/exe"))
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
 func interruptThread(threadID int) error {
