@@ -31,12 +31,16 @@ and stdin. It drops the steps that the emulator refuses. A slot runs every sessi
 A fresh slot and a fresh emulator then get only the deltas. Names, modes, owners, sizes, contents and modification times must be equal.
 The reference takes times, stored clocks and the history file from the deltas, so the test does not judge those.
 
-CI runs 120 visits. `-visits 5100` runs 10,309 sessions with about 67,800 steps. Earlier runs found four errors of the emulator, all of them in 8d213c5, and none in the encoding:
+CI runs 120 visits. `-visits 5100` runs 10,311 sessions with 67,766 steps. Earlier runs found four errors of the emulator, all of them in 8d213c5, and none in the encoding:
 
 - It moved a directory that the user cannot write to another parent.
 - `mv` on a terminal failed where the real one first asks.
 - A write kept the set-user-ID bit that an open file had been given.
 - It stored `$RANDOM` in a file that was too large to restore.
+
+One run also found a slot that answered a barrier before bash had started its command. The scheduler can keep a blocked task on its run queue, and
+`/proc/PID/wchan` then shows `0` in place of the wait for an intercepted call. Such a task now counts as running. At a load average of about 270 on 32 cores,
+8 of 14,239 barriers were early before, and none of 15,875 after. The state check and the order of a replay both rely on that barrier.
 
 ## Cost
 

@@ -48,12 +48,25 @@ func (p procDirectory) describeBlockedProcesses() string {
 			continue
 		}
 		state, function := trimCommandName(p.readFile(pid+"/stat")), p.readFile(pid+"/wchan")
-		if strings.HasPrefix(state, " R") || strings.HasPrefix(state, " D") || strings.Contains(function, "seccomp") {
+		if mayBeRunning(state, function) {
 			return ""
 		}
 		description.WriteString(pid + function + p.readFile(pid+"/schedstat"))
 	}
 	return description.String()
+}
+
+// mayBeRunning takes the fields of a process's stat after its name, and its wchan. The scheduler can leave a task
+// on its run queue after it has blocked, and wchan is then "0", whatever the task waits for. wchan is also "0"
+// for a reader without permission, but the flag in stat is then 0 too.
+func mayBeRunning(state, function string) bool {
+	const wchanFlagIndex = 32
+	fields := strings.Fields(state)
+	if len(fields) <= wchanFlagIndex {
+		return false // The process has exited.
+	}
+	isQueued := fields[0] == "S" && function == "0" && fields[wchanFlagIndex] == "1"
+	return fields[0] == "R" || fields[0] == "D" || isQueued || strings.Contains(function, "seccomp")
 }
 
 // listShellDirectories returns the working directory of each session leader but the guest.
