@@ -333,3 +333,12 @@ func TestSessionThatOverlapsAThirdPartysWriteIsNotHandedOff(t *testing.T) {
 		h.expectEffects(expected...)
 	}
 }
+
+func TestUnparsedDataNeedsNoPin(t *testing.T) {
+	h := newHarness(t, Options{Retention: true})
+	h.isExternal, h.isPinPending = true, true
+	h.machine.HandleInput(protocol.Message{Kind: protocol.KindRaw, Data: []byte("write"), Command: "write"})
+	h.advanceClock(0)
+	h.printOnChannel(0, 0, "ok", 0)
+	h.expectEffects("send 0 write", "deliver ok")
+}
