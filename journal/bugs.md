@@ -2,6 +2,7 @@
 
 Each bug that was known at 151484b or found since, with its state. A file names its finder, cause, fix, cost and test, and what remains of it.
 The finds are model-labelled. [A second reader](changed-tests.md) checked the tests that the fixes changed.
+That page also has the replacements of the tests that older files name, and that went with their mechanism.
 
 ## Cost of the fixes together
 
@@ -33,7 +34,6 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 
 | Bug | Title | Also |
 |---|---|---|
-| [spec-19](bugs/spec-19.md) | the overlay cannot rename a directory of the image |  |
 | [access-1](bugs/access-1.md) | erased controllers accept a revoked operator until a node polls |  |
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
@@ -49,7 +49,9 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [journal-62](bugs/journal-62.md) | evidence is old or partial |  |
 | [journal-63](bugs/journal-63.md) | `stat` shows a replay's change and birth times |  |
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
+| [public-4](bugs/public-4.md) | the sinkhole refuses all but three ports |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
+| [spec-19](bugs/spec-19.md) | the overlay cannot rename a directory of the image |  |
 
 ## No promise broken, or no fix possible
 

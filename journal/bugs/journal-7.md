@@ -6,6 +6,8 @@ The project had recorded this limit. An independent tester (a model) reproduced 
 
 **Cause.** Its kernel answers, so the switch waited for `eviction_timeout`. A shorter one would reset the busy sessions of a proxy that is only slow.
 
+On 8d213c5, a tester (a model) twice measured 55 s. The excess is probably the client's retransmission backoff, which was not confirmed.
+
 **Failed attempt** (9d19fb0). After 2.4 s, the switch offered the flows to the backup and reset none. The tester's client had its reply after 3.3 s.
 But an independent tester (a model) then lost sessions in short pauses that used to cost none:
 
