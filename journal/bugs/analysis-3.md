@@ -15,3 +15,4 @@ Found by an independent tester (a model), as analysis-3. Hundreds of events stay
 - **Cost:** each page is written twice, with two more syncs. A file that is moved away after a crash can end with part of a line, which the next file has whole.
 - **Tests:** `TestInterruptedPageIsCompletedWithoutARepeatedLine`, `TestRotationAfterACrashKeepsNoUnsavedEvent`, `TestRotatedCopyShowsWhichLinesSurvivedAPowerLoss`.
 - **Expected failure:** `TestKnownIssueOfARotationToAnotherDirectoryAfterAPowerLoss`.
+- **Second reader** (a model, by reading): Agreed for a file that is gone or was moved: an append and its record cannot be atomic, and a repeat is the safe side. Reading xz remains to be tried.

@@ -23,7 +23,9 @@ start and its end, and no finite margin suffices. Waiting for that end would nev
 second channel, which would put programs that the attacker never ran into that machine's process list, PIDs and logs.
 `TestKnownIssueOfASlowMachineWithoutBarriers` shows it.
 
-**Test.** `TestReplayKeepsTheOrderAndTheRefusalsOfWrites`, `TestReturningReaderSeesEveryConfirmedWriteInOrder`,
+**Test.** `TestReplayKeepsTheOrderAndTheRefusalsOfWrites`, `TestSchedules`,
 `TestReplayGivesASilentWriteItsTime`, `TestPromotionWaitsForASilentWrite`, `TestReplayedInputFollowsTheTextBeforeIt`,
 `TestSlowSlotDelaysTheInputThatFollowsASilentWrite`, `TestBarrierFollowsTheSilentWriteOfABusyProgram`,
 `TestRealOpenSSHAnswersBarriers`.
+
+**Second reader** (a model, by reading). Not agreed. The delta now says what a silent write does, and the state check already runs a script on a second connection. Left to try: repeat that check before the later input, until the write has appeared or the hold ends. Agreed only for a write that changes nothing that the check can see.

@@ -15,3 +15,4 @@ Fixed for evictions, for a stop or a crash of the host's process, and by [archiv
 - **Cost:** on a busy machine, a login and a read took 0.2 s at the median for SSH and MariaDB, with two thirds of the visits on disk. A restored slot has new inode numbers, change times and counters. After a crash, programs that ignore `SIGTERM` run for 3 s (20 s in a database's slot) without recording or a memory limit. Each write to a controller replaces a file of up to 18 KiB.
 - **Evidence,** before the fix for other state: `field.yaml` at scale 0.03 for 8 minutes, with so few descriptors that hosts had no spare resources, ended with 407 visits on disk and no violation, in only 4 reads of state. It lost 19 visits, 16 with programs and 3 with cron jobs, and 23 of their logins were refused. 180 visits that each read back a counter, with 60 slots in memory and two restarts each of the agent and the host, had no wrong read in 2,929 connections.
 - **Test:** `TestVisitsSurviveEvictionAndARestartOfTheirHost`, `TestRestoredShellHasItsFiles`, `TestRestoredDatabaseHasItsRows`, `TestSlotsThatCannotBeSuspendedAreEvictedLast`, `TestSlotStoreIsBoundedAndDetectsDamage`. `TestShellThatWasShutDownShowsAReboot`, `TestRealOpenSSHThatWasShutDownShowsAReboot`, `TestDatabaseThatWasShutDownHasItsRows`, `TestSlotWithAFullDiskIsRebooted`, `TestEvictedConnectionKeepsItsFiles`, `TestRealServersKeepTheirWritesThroughCrashesOfTheirHost`, `TestRecoveryRollsNoSlotBack`. `TestEvictedVisitIsRefused` shows the open case.
+- **Second reader** (a model, by reading): Agreed for a full disk. The other cases have untried fixes: a walk with `openat` for long paths, a dump of `MEMORY` tables, and a hypervisor's snapshot of a whole machine. For a busy connection, replicating the upper layer before each reply is expensive, not impossible, and was not measured.

@@ -13,3 +13,4 @@ Fixed for reused slots, and open for the counters of a shared kernel.
 - **Open:** `/proc/self/net/sockstat`, `/proc/vmstat`, `/proc/interrupts` and the like.
 - **Why no complete fix is possible:** each process has its own `net` directory, which appears with it, so no mount can cover them all. The global files could be imitated one by one, but the kernel also shows its other users without a file: by the numbers of new pipes and sockets, and by timing. Only a kernel for each visit removes that, and a whole machine has one.
 - **Test:** `TestNothingPassesToTheNextSessionOfMariaDB`, `TestInodeNumbersDoNotCountTheFilesOfAnEarlierSession`, `TestRootOnlySocketCountersExcludeOtherSlots`, `TestKnownIssueOfKernelCountersThatIncludeOtherSlots`.
+- **Second reader** (a model, by reading): Agreed: a shared kernel cannot hide all its other users. The named global files could still be imitated, as `/proc/meminfo` is, which would remove the easiest triggers.

@@ -11,3 +11,5 @@ shows it. So is a SQL connection's id on an operator's server, which the greetin
 Refusing the command, or every later handoff, would fail sessions that work today.
 
 **Test.** `TestKnownIssueOfASubstringThatShowsTheNameOfAnExternalMachine` is expected to fail.
+
+**Second reader** (a model, by reading). Agreed for a third-party decoy, a connection id and a PID. Left to try for `mktemp`, the tested case: the delta has the name that the attacker saw, so a substitute could create that name on the machine instead of drawing another.

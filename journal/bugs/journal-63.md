@@ -8,3 +8,4 @@ State: open
 - **Why it stays:** the only other way is to answer every `stat`, `fstat` and `statx` of a slot from outside, from a table by inode. That costs two context switches for each file of an `ls -l`, which a client can time. Answering only `statx` would make `stat` contradict `find` and `perl`.
 - **Escalating first does not help:** no emulator shows either time, so there is no earlier reply to withhold. A slot would have to run every write itself, at once.
 - **Test:** `TestKnownIssueOfAFileThatIsBornAtItsReplay` is expected to fail.
+- **Second reader** (a model, by reading): Agreed that no system call sets these times. The rest is an estimate of cost, not an impossibility. Left to try: measure the interception, limited to slots whose replay was late.

@@ -24,3 +24,5 @@ A connection that has written cannot follow another either. In 8d213c5, a second
 Left to try: replay only the open channels in the visit's slot, since the log has the effects of the closed ones. That weakens the rule that every reply is verified.
 
 `TestKnownIssueOfATerminalThatCannotFollowIntoASlot` expects the close.
+
+**Second reader** (a model, by reading). Not agreed: nothing here shows that no fix exists. The file names untried ones, and the case of two writers worked in 8d213c5 after a short shortage.

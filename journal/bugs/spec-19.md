@@ -15,3 +15,4 @@ State: open
 
 - **Not tried:** a mount by the host's root. Every copy-up of an attacker would then run with that root's credentials, and process 1 could no longer read the `trusted.*` attributes that an archive needs, which it writes by itself after its host's crash. A whole machine's process 1 is the real root, so it could have both options, with another archive format.
 - **Test:** `TestKnownIssueOfARenameOfADirectoryOfTheImage`.
+- **Second reader** (a model, by reading): Agreed for the options of an overlay in a user namespace, but not that no fix exists. Left to try: the mount by root above, or [intercepting](../intercepted-calls.md) `rename` to copy the directory up first, at a cost for every rename. The latter would not cover hard links.
