@@ -164,3 +164,32 @@ Two are slightly looser: the header check accepts any number of copies of a dela
 The eviction test no longer runs with hedging and silence detection. The test of refused-program is stricter on discards, but no longer checks the other effects.
 
 Another reader (a model) found the replacement of [wtmp-lines](bugs/wtmp-lines.md) stricter.
+
+## Changes from 8d213c5 to 81a97bd4
+
+A second reader (a model) that wrote none of them compared all 1,368 test functions of 8d213c5. 63 are gone or renamed, and about 120 changed, most only by `t.Parallel` or a moved name.
+It also read the helpers of the lab tests, the checker and the stages of CI. Verdicts come from reading, unless a row says otherwise. The restored checks had no further reader.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestKnownIssueOfASlowMachineWithoutBarriers` | Deleted, although handoff-1 is open | **Was weaker.** Restored, and run |
+| `TestSlotThatRanARefusedInputIsReplaced`, `TestUnparsedDataIsNoWriteOfTheVisit`, the write of `TestMissingSlotIsRestoredOnlyWithoutALaterWrite` | Deleted, although the behavior remains | **Were weaker.** Restored, and run: `TestSlowSlotThatRanARefusedInputIsReplaced`, `TestUnparsedDataNeedsNoPin`, and a case that requires the refusal of that write |
+| `TestReturningReaderSeesEveryConfirmedWriteInOrder` | Its 5,000 seeds gave way to the simulator's log invariant, five mutants and the model of the visit's log | As strict for data. **Weaker** for handoffs: no seeded test requires one after overlapping sleeps, whose rules were deleted. `TestReplayKeepsTheOrderAndTheRefusalsOfWrites` keeps its fixed cases |
+| Tests of copies, backups, retained followers, withheld refusals and `EarlierLogins` | Deleted with those | Internals. `deltas_test.go` of the session and of the emulator require the write where they accepted a close |
+| Tests of discards and `command_id` | `promotion_test.go`, `TestReportsNameTheInputThatStartedTheirAncestor` | As strict, and no report is retracted. Sessions of 8d213c5 now show a loser's reports, as the changelog says |
+| `TestOldCopyOfAHostsDirectoryRollsNoVisitBack` | Accepts a refusal or the latest state, not only a refusal | As strict: the old state fails either way. Which outcome occurs is a race with the archive; `TestDepartedVisitsSurviveTheLossOfTheirFullHost` requires the survival |
+| `TestFailoverWithoutAMajorityMissesNoWrite` | One more link is cut | As strict: the new repair could end its scenario early. It also passed one run without that cut |
+| `TestVisitSurvivesAFailedOwnerBesideAnErasedOrRemovedOne`, `TestIdleVisitSurvivesChangesOfItsOwners` | A repair precedes the second failure | **Looser on purpose.** An erased owner no longer votes at once, so a second failure before its repair makes logins wait. `TestOwnerWithAnOldDiskDoesNotVote` has that case |
+| `TestGenericWritesAreSavedAfterAnOverlapHasEnded`, and two other generic tests | The visit stays on its server | Stricter on data. **Looser on purpose** on handoffs: after an overlapping write or an irreproducible reply, the visit never reaches a full machine |
+| `TestVisitsMatchTheirModel` | More kinds of writes, and an old or empty disk; so other sequences from the same seed | Stricter: no read may lose a write that an earlier one showed |
+| `TestWritesSurviveASlotShortage`, `TestWritesWithoutASlotSurviveTheirProxy`, the tests of `pendingcopy_test.go` and of stored times | Require the file where a close, a wait or a refusal was | Stricter |
+| `TestNextLoginHasTheWriteOfALineFromSavedHistory`, `TestUnknownTerminalStateEscalates` | One more Up; two cases no longer escalate | As strict: the emulator now has bash's history file, which `TestSavedHistoryMatchesBash` compares |
+| Containment tests of renames, bridges and flushes | `TestNoChangeOpensARouteWhileTheAgentIsStopped` | Stricter: all probes, the agent's machine is observed too, and the former known issue is a case. The controls still require a leak without containment |
+| `TestMissingHeaderRulesAreDetected` | `TestMissingMachineRulesAreDetected` | As strict for a leak. Without the header rules, no packet can leave the namespace any more, and no test requires `doctor` to report their absence |
+| `TestRootlessMachinePassesTheSameTests` | `requireHostRoot` replaces part of its list of names | As strict: only the same tests and new ones are skipped, and the parent process runs each |
+| Fault tests with source patches | Failpoints, with the same limits; three sleeps became events | As strict. `TestStoppingProxyGetsNoNewConnections` uses SMTP and a failpoint, since a stop no longer waits for a slot |
+| Checker: epochs | A first owner with the cause `handoff` has epoch 1 | Looser on purpose (field-2). A skipped epoch, a late commit and an earlier reply are still violations |
+| Checker: constants; simulator | New rules and mutants | Stricter. No workload changed |
+| `TestConsoleAgreesWithWhatAttackersSaw` | The ranking has one session, not two; another unit | Follows console-9 and 14. `TestWrittenFilesAreRanked` keeps written files |
+| Scripts and Go tests of known issues | Fixed ones are regression tests; journal-7, 9, 18, 32, 63, 71 and reunion-1 are Go tests | Each has a replacement. The scripts were not compared line by line. Those of migration-1 and restore-6 have unit tests in place of a lab |
+| Stages of CI | Six tests of timing run last, on an otherwise idle machine; the race run has all of `capture` | No former test is omitted. Those six keep their own load, but have lost that of other tests. The new `TestVisitsOfTheReleaseKeepTheirFiles` is in no stage, and `test/compatibility` has no files of 8d213c5 |
