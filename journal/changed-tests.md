@@ -191,5 +191,6 @@ It also read the helpers of the lab tests, the checker and the stages of CI. Ver
 | Checker: epochs | A first owner with the cause `handoff` has epoch 1 | Looser on purpose (field-2). A skipped epoch, a late commit and an earlier reply are still violations |
 | Checker: constants; simulator | New rules and mutants | Stricter. No workload changed |
 | `TestConsoleAgreesWithWhatAttackersSaw` | The ranking has one session, not two; another unit | Follows console-9 and 14. `TestWrittenFilesAreRanked` keeps written files |
-| Scripts and Go tests of known issues | Fixed ones are regression tests; journal-7, 9, 18, 32, 63, 71 and reunion-1 are Go tests | Each has a replacement. The scripts were not compared line by line. Those of migration-1 and restore-6 have unit tests in place of a lab |
+| Scripts and Go tests of known issues | Fixed ones are regression tests; journal-7, 9, 18, 32, 63, 71 and reunion-1 are Go tests | The ports keep their triggers and limits, without the scripts' control runs. Narrower: migration-1 and restore-6 have unit tests in place of a lab, and no test escalates a generic visit after the shortage of protocols-4 |
 | Stages of CI | Six tests of timing run last, on an otherwise idle machine; the race run has all of `capture` | No former test is omitted. Those six keep their own load, but have lost that of other tests. The new `TestVisitsOfTheReleaseKeepTheirFiles` is in no stage, and `test/compatibility` has no files of 8d213c5 |
+| Later, up to 70795304: eviction tests; the simulator's check at a handoff | No slot only saves writes; a slot must have applied the log, not only been sent it | Internals; stricter |
