@@ -168,6 +168,23 @@ func TestFollowerTakesTimesAndVolatileContentsBeforeItsNextCommand(t *testing.T)
 	})
 }
 
+func TestAccountThatALateReplayBackdatesIsNoDifference(t *testing.T) {
+	requireHostRoot(t)
+	runForEachShell(t, func(t *testing.T, openSession func(string) *shellClient) {
+		client := openSession("admin")
+		for _, originalTime := range []time.Duration{-time.Hour, -time.Minute} {
+			client.channel++
+			setup := protocol.Message{Channel: client.channel, Kind: shell.KindSetup, Flags: protocol.Continue, Data: []byte("{}")}
+			command := protocol.Message{Channel: client.channel, Kind: shell.KindExec, Flags: client.flags | protocol.Submit, Data: []byte("id"), Command: "id"}
+			protocol.SetOriginalTime(&setup, originalTime)
+			protocol.SetOriginalTime(&command, originalTime)
+			testenv.RequireNoError(t, client.conn.Write(setup, command))
+			client.readExchange()
+		}
+		client.expectVerdict("")
+	})
+}
+
 func TestStateCheckWaitsForASilentWrite(t *testing.T) {
 	runForEachShell(t, func(_ *testing.T, openSession func(string) *shellClient) {
 		client := openSession("root")

@@ -85,6 +85,15 @@ func (c *Checker) acceptFile(filePath string, status *unix.Stat_t) {
 	c.accepted[filePath] = &acceptedFile{newFingerprint(status), c.scanCount}
 }
 
+// ConvertModTimes follows a change of all files' times by convert, which returns UTIME_OMIT for an unchanged one.
+func (c *Checker) ConvertModTimes(convert func(unix.Timespec) unix.Timespec) {
+	for _, accepted := range c.accepted {
+		if converted := convert(accepted.modTime); converted.Nsec != unix.UTIME_OMIT {
+			accepted.modTime = converted
+		}
+	}
+}
+
 // HasBaseline reports whether RecordBaseline has been called.
 func (c *Checker) HasBaseline() bool { return c.hasBaseline }
 

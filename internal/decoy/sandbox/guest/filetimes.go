@@ -47,6 +47,9 @@ func (g *guest) restoreFileTimes(request *control.RestoreFileTimes) {
 	for _, root := range []string{".", "/dev", "/run"} {
 		visitFile(g.root.upper, root, 0)
 	}
+	for _, checker := range g.deltas.checkers {
+		checker.ConvertModTimes(func(modTime unix.Timespec) unix.Timespec { return convertReplayTime(modTime, request) })
+	}
 }
 
 // convertReplayTime returns UTIME_OMIT for a fileTime outside the interval of request.
