@@ -48,3 +48,9 @@ the deadline. Replies now carry their arrival time. The cost: a stalled proxy fa
 A new profile disables two decoys and requires that the session neither stalls for 5 s, closes, nor gets a failure. Full machines have
 jobs that no reply shows, and slots that other connections use. Timers can be late: without that, 3,000 schedules did not find the
 deadline mutant. All 17 mutants are found, and 300,000 schedules have no violation.
+
+## Parts of the machine
+
+`Machine` had grown to 273 methods, any of which could change any state. Those that need only one leg, the list of exchanges or one state moved to that type,
+through a shared `environment` that has the options and the clock. `Machine` keeps about 200, far above the goal of 60: votes, handoff, failover and delivery still
+open and promote legs directly. Extracting them needs each to return its decisions, which was not attempted. `Policy` is four interfaces.

@@ -63,6 +63,7 @@ a handoff would fail that works today: a wrong replay is detected, but with one 
 - A slot is followed through each sleep of a command's first 2 s with a barrier.
 - A first version ignored the mark of a sleep on a terminal's echo, and a second that sleeps of up to 200 ms have none. Both sent Ctrl-C before a `cd`.
   The slot was rejected each time, where 8d213c5 had misplaced the next write.
+- A late replay backdates the files of a new account, which the check took for a difference. An independent tester (a model) found that.
 - A check after every write tripled the replay of 2,000 commands. A slot that lags is now checked once.
 
 The check does not cover shell variables, or a command that is running at the handoff.

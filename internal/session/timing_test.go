@@ -111,3 +111,26 @@ func TestReplayAfterADivergenceWaitsForFinishedJobs(t *testing.T) {
 	h.advanceClock(shortMargin)
 	h.expectEffects("send 2 jobs")
 }
+
+func TestOverlappingSleepersKeepTheirDistanceAfterADivergence(t *testing.T) {
+	h := newHarness(t, Options{})
+	for index, command := range []string{"write first", "write second"} {
+		h.sendOnChannel(uint32(1+index), command, protocol.Submit)
+		h.printOnChannel(0, uint32(1+index), "", protocol.Approximate)
+		h.advanceClock(time.Second)
+	}
+	for number := range uint32(2) {
+		h.printOnChannel(0, 1+number, "ok", protocol.End)
+	}
+	h.beginLateHandoff()
+	h.printOnChannel(1, 1, "other", protocol.End)
+	h.expectEffects("send 1 write first", "send 1 write second", "close 1", "open 2 full")
+	h.openLeg(2)
+	h.advanceClock(time.Second - 1)
+	h.expectEffects("send 2 write first")
+	h.advanceClock(1)
+	for number := range uint32(2) {
+		h.printOnChannel(2, 1+number, "ok", protocol.End)
+	}
+	h.expectEffects("send 2 write second", "commit decoy2 handoff")
+}
