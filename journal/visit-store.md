@@ -75,12 +75,12 @@ The cut-over removed 2,758 lines of product code and added 1,403. Of those, 1,95
 An uploaded byte is in the capture log on two machines, in the transcript's spill file, and in the visit's log on two owners. It crosses the network
 to the emulator, back as a payload, and to both owners. A follower stores it once more. Before, it was in the capture log, the transcript, one backup and a slot.
 
-One run on a 32-core AMD EPYC VM at a load average of 114, so these are upper bounds, and no comparison with 8d213c5 was possible:
+One run on a 32-core AMD EPYC VM at a load average above 100, so these are upper bounds, and no comparison with 8d213c5 was possible:
 
 | Session | Writes | Trigger in the same connection | Trigger in the next |
 |---|---|---|---|
-| 2,000 terminal lines that each create a file | 20 and 30 s | 33 ms | 248 ms |
-| 50 MB on stdin | 1.5 and 3.3 s | 22 ms | 357 ms |
+| 2,000 terminal lines that each create a file | 21 and 26 s | 27 ms | 317 ms |
+| 50 MB on stdin | 1.4 and 1.5 s | 22 ms | 613 ms |
 
 800 writing visits in 8 s, with one full host, left no slot behind, and all 16 escalations among them committed.
 
@@ -95,4 +95,4 @@ It was written after the mechanism's first version, and before its first run. It
 - in 7 of 100,000 seeds, a handoff that waited for deltas which only a primary could take, after two had crashed;
 - in 1 of 100,000, a voter that won although its timer's write had followed another connection's, unlike in the log.
 
-Five mutants of the deltas' code are part of `TestSimulatorFindsMutants`.
+Six mutants of the deltas' code are part of `TestSimulatorFindsMutants`.

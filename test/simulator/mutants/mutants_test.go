@@ -103,6 +103,10 @@ var mutants = []struct {
 		name: "promotion before the verdict", invariant: "no state is rolled back",
 		replacement: labtest.Replacement{File: "internal/session/statecheck.go", Old: "len(l.check.pending) == 0 && "},
 	},
+	{
+		name: "promotion before the log is applied", invariant: "the visit's log has each confirmed write once",
+		replacement: labtest.Replacement{File: "internal/session/statecheck.go", Old: " || l.tier == protocol.Full && input.Kind == protocol.KindDelta"},
+	},
 }
 
 func TestSimulatorFindsMutants(t *testing.T) {
