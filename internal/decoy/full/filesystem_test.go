@@ -4,7 +4,6 @@ import (
 	"os"
 	"os/exec"
 	"testing"
-
 )
 
 func TestRootOnlyWritesToSysAreDenied(t *testing.T) {
