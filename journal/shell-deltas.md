@@ -31,7 +31,8 @@ and stdin. It drops the steps that the emulator refuses. A slot runs every sessi
 A fresh slot and a fresh emulator then get only the deltas. Names, modes, owners, sizes, contents and modification times must be equal.
 The reference takes times, stored clocks and the history file from the deltas, so the test does not judge those.
 
-CI runs 120 visits. `-visits 5100` runs 10,311 sessions with 67,766 steps. Earlier runs found four errors of the emulator, all of them in 8d213c5, and none in the encoding:
+CI runs 120 visits. `-visits 5100` runs 10,311 sessions with 67,766 steps. Two such runs had one failure each: the third error below, and then the early barrier.
+After both fixes, a third run was stopped after 1,400 visits, without a failure. The runs found four errors of the emulator, all of them in 8d213c5, and none in the encoding:
 
 - It moved a directory that the user cannot write to another parent.
 - `mv` on a terminal failed where the real one first asks.
