@@ -43,6 +43,9 @@ One run also found a slot that answered a barrier before bash had started its co
 `/proc/PID/wchan` then shows `0` in place of the wait for an intercepted call. Such a task now counts as running. At a load average of about 270 on 32 cores,
 8 of 14,239 barriers were early before, and none of 15,875 after. The state check and the order of a replay both rely on that barrier.
 
+A second hole failed `TestStateCheckWaitsForASilentWrite` in CI. A kernel worker delivers a pty's input, so every process can be blocked while a line is pending.
+The barrier now polls the pty on each process's stdin, which waits for that worker. At a load average of about 160, 20 of 1,200 barriers after a typed line were early before, and none of 4,500 after.
+
 ## Cost
 
 Every file over 64 KiB is now hashed as it arrives; before, only one beyond the emulator's memory was. An upload of 9.8 MB by SFTP and a `cp` of it

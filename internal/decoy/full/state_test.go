@@ -195,6 +195,21 @@ func TestStateCheckWaitsForASilentWrite(t *testing.T) {
 	})
 }
 
+// A kernel worker delivers a pty's input. It is late only on a busy host, and then for about 2% of the lines.
+func TestStateCheckWaitsForATerminalsPendingInput(t *testing.T) {
+	runForEachShell(t, func(_ *testing.T, openSession func(string) *shellClient) {
+		client := openSession("root")
+		client.startTerminal()
+		client.send(shell.KindData, protocol.Interactive|protocol.Stream|protocol.Submit, "stty -echo; while read line; do echo $line > /tmp/a; done\r")
+		client.expectVerdict("")
+		for index := range 200 {
+			client.send(shell.KindData, protocol.Interactive|protocol.Stream, fmt.Sprint(index, "\r"))
+			client.expectDelta(describeNewFile("/tmp/a", fmt.Sprint(index, "\n"))...)
+			client.expectVerdict("")
+		}
+	})
+}
+
 func TestStateCheckComparesTheDirectoryOfAnOpenShell(t *testing.T) {
 	runForEachShell(t, func(t *testing.T, openSession func(string) *shellClient) {
 		client := openSession("root")

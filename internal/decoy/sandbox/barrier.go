@@ -3,6 +3,7 @@ package sandbox
 import (
 	"context"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -47,6 +48,7 @@ func (p procDirectory) describeBlockedProcesses() string {
 		if pid[0] < '0' || pid[0] > '9' {
 			continue
 		}
+		p.flushTerminalInput(pid)
 		state, function := trimCommandName(p.readFile(pid+"/stat")), p.readFile(pid+"/wchan")
 		if mayBeRunning(state, function) {
 			return ""
@@ -54,6 +56,31 @@ func (p procDirectory) describeBlockedProcesses() string {
 		description.WriteString(pid + function + p.readFile(pid+"/schedstat"))
 	}
 	return description.String()
+}
+
+// flushTerminalInput returns once the input of the pty on a process's stdin has reached its reader. A kernel
+// worker delivers that input, so all processes can be blocked while it is pending. poll waits for the worker.
+func (p procDirectory) flushTerminalInput(pid string) {
+	const ptySlaveMajor = 136
+	p.useEntry(pid+"/fd", func(descriptors *os.File) {
+		// The attacker chooses the file, so it is opened only once its type is known.
+		handle, err := unix.Openat(int(descriptors.Fd()), "0", unix.O_PATH|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return
+		}
+		defer unix.Close(handle)
+		var status unix.Statx_t
+		err = unix.Statx(handle, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &status)
+		if err != nil || status.Mode&unix.S_IFMT != unix.S_IFCHR || status.Rdev_major != ptySlaveMajor {
+			return
+		}
+		terminal, err := unix.Open("/proc/self/fd/"+strconv.Itoa(handle), unix.O_RDONLY|unix.O_NOCTTY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return
+		}
+		defer unix.Close(terminal)
+		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(terminal), Events: unix.POLLIN}}, 0) // only the wait matters
+	})
 }
 
 // mayBeRunning takes the fields of a process's stat after its name, and its wchan. The scheduler can leave a task
