@@ -94,7 +94,8 @@ func TestOpenSSHClients(t *testing.T) {
 		"host key update": {`echo "$host $(ssh-keygen -y -f ` + userKeyPath + `)" >known
 			ssh -o UpdateHostKeys=yes -o UserKnownHostsFile=known $options $host 'sleep 1'; cut -d ' ' -f 2 known`, "^ssh-ed25519\nssh-rsa\necdsa-sha2-nistp256\n$"},
 		"obsolete method": {`ssh -o LogLevel=INFO -o KexAlgorithms=diffie-hellman-group1-sha1 $options $host true || true`, "no matching key exchange"},
-		"verbose login": {`ssh -o LogLevel=DEBUG -o KexAlgorithms=+curve25519-sha256 $options $host true 2>&1 </dev/null | grep -Ev 'Transferred|Bytes per second|pledge' | sort`,
+		// cat exits after the client's EOF. sshd sends eow@openssh.com if a program exits before that arrives.
+		"verbose login": {`ssh -o LogLevel=DEBUG -o KexAlgorithms=+curve25519-sha256 $options $host cat 2>&1 </dev/null | grep -Ev 'Transferred|Bytes per second|pledge' | sort`,
 			"Authenticated to HOST"},
 	}
 	for name, testCase := range cases {
