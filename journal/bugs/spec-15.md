@@ -9,5 +9,5 @@ State: fixed
 - **Rejected:** sending the password to sshd. A wrong one costs PAM's 2 s and writes `btmp`, and the image's `PermitRootLogin prohibit-password` contradicts a persona that accepts root's password.
 - **Wrong guess:** that `/run/sshd.pid` marks sshd's start in every slot. Only a real sshd has it.
 - **Cost:** 0.1 to 0.2 s for each valid login of a visit that has a slot, on a loaded 32-core AMD EPYC VM; pacing counts it toward the login's delay. `/run/motd.dynamic`, which that login's PAM session writes, is no longer recorded.
-- **Left:** PAM's `auth` stack, `AuthorizedKeysCommand`, certificates, a forced change of password and a reload are not followed. After a restart and a further edit, the package's settings apply until the next restart.
+- **Left:** PAM's `auth` stack, `AuthorizedKeysCommand`, certificates, a forced change of password and a reload are not followed. See also [archives-3](archives-3.md).
 - **Test:** the case `rules of sshd` of `TestVisitLogsInWithItsOwnCredentials` and `TestVisitLogsInToOpenSSH`; `TestRootOnlyLoginRulesAreThoseOfTheImage`.

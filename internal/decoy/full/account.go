@@ -39,7 +39,9 @@ func (s *sandboxSlot) ReadAccount(openContext context.Context, binding protocol.
 		return protocol.StoredAccount{}, nil
 	}
 	if query.Login != nil {
-		verdict, err := s.checkLogin(ctx, binding, query)
+		verdict, err := s.logins.verdicts.getVerdict(ctx, newVerdictKey(binding, query), func() (protocol.LoginVerdict, error) {
+			return s.checkLogin(ctx, binding, query)
+		})
 		if err != nil && openContext.Err() == nil && s.Probe(openContext) == nil {
 			slog.Debug("the credential alone decides a login, because sshd cannot run", "error", err)
 			err = nil

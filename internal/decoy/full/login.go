@@ -28,6 +28,7 @@ type loginState struct {
 	users sync.Map
 	// deferredUser is that of a first session which has not logged in yet.
 	deferredUser atomic.Pointer[string]
+	verdicts     verdictQueue
 }
 
 func (s *sandboxSlot) hasLoggedIn(user string) bool {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -20,11 +21,10 @@ import (
 	"decoysplice/internal/protocol"
 )
 
-// checkLogin asks the image's sshd, for one connection from the attacker's address. A key of
+// checkLogin asks the image's sshd, for one connection from the attacker's address. A certificate of
 // this call stands in for the credential, so that sshd and PAM apply their rules for the account.
 func (s *sandboxSlot) checkLogin(ctx context.Context, binding protocol.Binding, query protocol.AccountQuery) (protocol.LoginVerdict, error) {
-	_, privateKey, _ := ed25519.GenerateKey(nil) // The system's random source never fails.
-	signer, signerErr := ssh.NewSignerFromKey(privateKey)
+	certificate, signer, signerErr := newProbeCertificate(query.User)
 	output, scriptOutput, pipeErr := os.Pipe()
 	if err := errors.Join(signerErr, pipeErr); err != nil {
 		return protocol.LoginVerdict{}, err
@@ -33,7 +33,7 @@ func (s *sandboxSlot) checkLogin(ctx context.Context, binding protocol.Binding, 
 	command := sandbox.Command{Script: readScript("sshd-settings.sh") + readScript("sshd-verdict.sh"), User: "root", Environment: []string{
 		"LOGIN_USER=" + query.User, "SOURCE=" + binding.Source.Addr().Unmap().String(), fmt.Sprint("IS_KEY=", query.Login.Method == protocol.LoginByKey),
 		fmt.Sprint("HAS_EXISTED=", query.User == openSSHDaemon.defaultLogin || s.hasLoggedIn(query.User)),
-		"PROBE_KEY=" + strings.TrimSpace(string(ssh.MarshalAuthorizedKey(signer.PublicKey()))),
+		fmt.Sprint("BOOT_TIME=", binding.BootTime.Unix()), "PROBE_KEY=" + strings.TrimSpace(string(ssh.MarshalAuthorizedKey(signer.PublicKey()))),
 	}}
 	scriptResult := make(chan error, 1)
 	go func() {
@@ -52,18 +52,30 @@ func (s *sandboxSlot) checkLogin(ctx context.Context, binding protocol.Binding, 
 		return protocol.LoginVerdict{}, err
 	}
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	verdict, err := probeServer(conn, query.User, query.Login.VisitKey, signer)
+	verdict, err := probeServer(conn, query.User, query.Login.VisitKey, &observedSigner{key: certificate, signer: signer})
 	conn.Close()
-	if scriptErr := <-scriptResult; err != nil {
-		return verdict, errors.Join(err, scriptErr)
+	// A timeout closes the connection as PAM's denial does.
+	if err := errors.Join(err, <-scriptResult, ctx.Err()); err != nil {
+		return protocol.LoginVerdict{}, err
 	}
 	return verdict, nil
 }
 
-// probeServer offers visitKey, unless that is empty, and then logs in with signer.
-func probeServer(conn net.Conn, user string, visitKey []byte, signer ssh.Signer) (verdict protocol.LoginVerdict, err error) {
+// newProbeCertificate returns a certificate whose key is also its authority.
+func newProbeCertificate(user string) (*ssh.Certificate, ssh.Signer, error) {
+	_, privateKey, _ := ed25519.GenerateKey(nil) // The system's random source never fails.
+	signer, err := ssh.NewSignerFromKey(privateKey)
+	if err != nil {
+		return nil, nil, err
+	}
+	certificate := &ssh.Certificate{Key: signer.PublicKey(), CertType: ssh.UserCert, ValidPrincipals: []string{user}, ValidBefore: ssh.CertTimeInfinity}
+	return certificate, signer, certificate.SignCert(rand.Reader, signer)
+}
+
+// probeServer offers visitKey, unless that is empty, and then logs in with probe.
+func probeServer(conn net.Conn, user string, visitKey []byte, probe *observedSigner) (verdict protocol.LoginVerdict, err error) {
 	const maxBannerSize = 4096
-	offered, probe := &observedSigner{}, &observedSigner{key: signer.PublicKey(), signer: signer}
+	offered := &observedSigner{}
 	signers, hasReachedLogin := []ssh.Signer{probe}, false
 	if offered.key, err = ssh.ParsePublicKey(visitKey); err == nil {
 		signers = []ssh.Signer{offered, probe}

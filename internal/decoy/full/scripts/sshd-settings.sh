@@ -1,16 +1,18 @@
-# sshd reads its settings when it starts. Until a restart follows a change, it has those of the package.
+# sshd reads its settings when it starts, and systemctl then keeps a copy after the unit's PID.
+# Without that copy, a later change leaves sshd with the settings of the package.
 select_settings() {
-	local marker=/run/systemd/session file
-	for file in /run/sshd.pid /run/systemd/units/ssh.service; do
+	local marker=/run/systemd/session unit=/run/systemd/units/ssh.service file
+	for file in /run/sshd.pid $unit; do
 		[[ ! $file -nt $marker ]] || marker=$file
 	done
-	settings_path=/etc/ssh/sshd_config
+	settings_path=/etc/ssh/sshd_config restart_settings=
+	[[ $marker != "$unit" ]] || restart_settings=$(tail -n +2 $unit)
 	for file in /etc/ssh/sshd_config /etc/ssh/sshd_config.d/*.conf; do
-		[[ ! $file -nt $marker ]] || settings_path=
+		[[ ! $file -nt $marker && -z $restart_settings ]] || settings_path=
 	done
 	if [[ -z $settings_path ]]; then
 		# sshd closes its own copy of the descriptor.
-		exec 9< <(grep -v ^Include /usr/share/openssh/sshd_config)
+		exec 9< <(echo "${restart_settings:-$(grep -v ^Include /usr/share/openssh/sshd_config)}")
 		settings_path=/proc/$$/fd/9
 	fi
 }

@@ -4,4 +4,4 @@ printf '%s\n' 'AuthorizedKeysFile /etc/ssh/authorized_keys .ssh/authorized_keys 
 sed -i -E '/pam_(loginuid|keyinit|limits|systemd)\.so/d' /etc/pam.d/{sshd,common-session}
 # pam_systemd would set these.
 echo 'SetEnv XDG_SESSION_TYPE=tty XDG_SESSION_CLASS=user' >>/etc/ssh/sshd_config.d/keys.conf
-touch --reference=/etc/passwd /etc/pam.d{,/sshd,/common-session} /etc/ssh{,/authorized_keys,/sshd_config.d}
+touch --reference=/etc/passwd /etc/pam.d{,/sshd,/common-session} /etc/ssh{,/authorized_keys,/sshd_config.d{,/keys.conf}}

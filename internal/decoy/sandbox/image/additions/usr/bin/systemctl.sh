@@ -57,6 +57,26 @@ load_unit() {
 	[[ $path ]]
 }
 
+# print_sshd_config PATH DEPTH expands each Include.
+print_sshd_config() {
+	local keyword value pattern file has_match=''
+	[[ -f $1 ]] && (($2 < 4)) || return 0
+	while read -r keyword value || [[ $keyword ]]; do
+		case ${keyword,,} in
+		'' | '#'*) continue ;;
+		match) has_match=1 ;;
+		include)
+			for pattern in $value; do
+				[[ $pattern == /* ]] || pattern=/etc/ssh/$pattern
+				for file in $pattern; do print_sshd_config "$file" $(($2 + 1)); done
+			done
+			continue ;;
+		esac
+		echo "$keyword $value"
+	done <"$1"
+	[[ $2 == 0 || -z $has_match ]] || echo 'Match all'
+}
+
 start_unit() {
 	[[ $pid ]] && return
 	pid=${daemons[$name]:-0}
@@ -69,7 +89,7 @@ start_unit() {
 			setsid "${prefix[@]}" sh -c "exec ${command#[-+!]}" </dev/null &>/dev/null &
 		[[ $(read_setting RemainAfterExit) == @(yes|true|on) || $(read_setting Type) == forking ]] || pid=$!
 	fi
-	echo "$pid" >"$state/$unit"
+	{ echo "$pid"; [[ $name != ssh ]] || print_sshd_config /etc/ssh/sshd_config 0; } >"$state/$unit"
 }
 
 stop_unit() {
