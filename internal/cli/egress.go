@@ -59,7 +59,7 @@ type sessionLeg struct {
 func readPromotedLegs(ctx context.Context, log *reader.Reader) (map[sessionLeg]bool, error) {
 	promoted := map[sessionLeg]bool{}
 	return promoted, log.Read(ctx, record.Filter{Types: []record.Type{record.Event}}, func(entry reader.Entry) error {
-		if name, _ := entry.SplitEvent(); name == (event.Attach{}).EventName() || name == (event.Commit{}).EventName() {
+		if name, _ := entry.SplitEvent(); name == (event.Attach{}).EventName() || name == (event.Commit{}).EventName() || name == (event.Restore{}).EventName() {
 			details, _ := entry.DecodeEvent() // A malformed event promotes no leg.
 			if leg, isPromotion := event.FindPromotedLeg(details); isPromotion && !leg.IsFirst() {
 				promoted[sessionLeg{entry.Session.String(), leg}] = true

@@ -203,6 +203,8 @@ func TestDepartedVisitsSurviveTheLossOfTheirFullHost(t *testing.T) {
 		c.waitForArchives(t, used.agent)
 	}
 
+	shell.expectOnce("printf '#!/bin/sh\\nfactor 4321 >/tmp/boot\\n' >/etc/rc.local; chmod +x /etc/rc.local", "")
+
 	t.Log("a host that is away between two logins keeps its programs")
 	writeValues()
 	used.applyToNodes(c.Pause)
@@ -228,6 +230,9 @@ func TestDepartedVisitsSurviveTheLossOfTheirFullHost(t *testing.T) {
 		used, spare = spare, used
 		expectSlotValues(t, values, round)
 		shell.expectOnce("pgrep -c sleep", "0")
+		if os.Geteuid() == 0 { // A recording needs root.
+			shell.waitForExportedText(`["factor","4321"]`, 1)
+		}
 		writeValues()
 		fault.end(spare)
 		spare.waitForHealth()

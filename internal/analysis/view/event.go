@@ -30,6 +30,8 @@ func DescribeEvent(details event.Event) string {
 		return "refused " + details.Request + addPrefix(": ", details.Detail)
 	case event.Attach:
 		return fmt.Sprintf("attached to %s decoy %s", details.Tier, details.Decoy)
+	case event.Restore:
+		return "restored the visit's archive on decoy " + details.Decoy
 	case event.HandoffBegin:
 		return "escalated by rule " + details.Rule
 	case event.Commit:

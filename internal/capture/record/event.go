@@ -20,6 +20,7 @@ var eventDecoders = map[string]func([]byte) (event.Event, error){
 	event.Secret{}.EventName():        decodeEventAs[event.Secret],
 	event.Login{}.EventName():         decodeEventAs[event.Login],
 	event.Refusal{}.EventName():       decodeEventAs[event.Refusal],
+	event.Restore{}.EventName():       decodeEventAs[event.Restore],
 	event.Attach{}.EventName():        decodeEventAs[event.Attach],
 	event.HandoffBegin{}.EventName():  decodeEventAs[event.HandoffBegin],
 	event.HandoffAbort{}.EventName():  decodeEventAs[event.HandoffAbort],

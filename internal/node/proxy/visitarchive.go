@@ -155,6 +155,10 @@ func (s restoredSlot) Retain() visit.Slot {
 	return s.name
 }
 
+func (s restoredSlot) Promote() {
+	s.connection.Record(event.Restore{Decoy: s.name.Decoy, Leg: s.name.Leg})
+}
+
 func (s restoredSlot) Discard() {
 	go func() { _ = s.connection.changeSlot(s.connection.visit.member, s.name, link.SlotDiscard) }() // Otherwise it expires.
 }

@@ -38,7 +38,7 @@ func FindReportingLeg(details Event) Leg {
 	return Leg{}
 }
 
-// FindPromotedLeg returns the leg on a full machine that details makes the primary.
+// FindPromotedLeg returns the leg on a full machine that details makes the primary, or the visit's slot.
 func FindPromotedLeg(details Event) (_ Leg, isPromotion bool) {
 	const fullTier = "full"
 	switch details := details.(type) {
@@ -46,6 +46,8 @@ func FindPromotedLeg(details Event) (_ Leg, isPromotion bool) {
 		return Leg{Decoy: details.Decoy, Number: details.Leg}, details.Tier == fullTier
 	case Commit:
 		return Leg{Decoy: details.Decoy, Number: details.Leg}, details.Tier == fullTier
+	case Restore:
+		return Leg{Decoy: details.Decoy, Number: details.Leg}, true
 	}
 	return Leg{}, false
 }

@@ -70,6 +70,13 @@ type Attach struct {
 	Leg int `json:"leg,omitempty"`
 }
 
+// Restore records that the copy of an archive on Decoy has become the visit's slot.
+type Restore struct {
+	Decoy string `json:"decoy"`
+	// Leg is the protocol.Binding.Leg under which the copy reports the programs of its boot.
+	Leg int `json:"leg"`
+}
+
 // HandoffBegin records an escalation.
 type HandoffBegin struct {
 	Rule    string `json:"rule"`

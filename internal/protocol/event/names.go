@@ -19,6 +19,9 @@ func (Login) EventName() string { return "login" }
 func (Refusal) EventName() string { return "refusal" }
 
 // EventName implements Event.
+func (Restore) EventName() string { return "restore" }
+
+// EventName implements Event.
 func (Attach) EventName() string { return "attach" }
 
 // EventName implements Event.

@@ -35,6 +35,8 @@ type Targets interface {
 type Candidate interface {
 	// Retain makes the slot outlive Close, and returns its name.
 	Retain() visit.Slot
+	// Promote makes the slot's reports count, after Close.
+	Promote()
 	// Discard undoes Retain, after Close.
 	Discard()
 	Close() error
@@ -111,5 +113,7 @@ func switchSlot(ctx context.Context, member *visit.Member, candidate Candidate, 
 	state, err := member.WaitForChanges(ctx)
 	if candidate.Close(); err == nil && state.Slot != restored && state.MissingSlot != restored {
 		candidate.Discard()
+	} else {
+		candidate.Promote()
 	}
 }

@@ -200,6 +200,8 @@ func (c *modelCandidate) Retain() visit.Slot {
 	return c.name
 }
 
+func (*modelCandidate) Promote() {}
+
 func (c *modelCandidate) Discard() { c.update(func() { delete(c.hosts[c.name.Decoy].slots, c.name) }) }
 
 func (c *modelCandidate) Close() error {
