@@ -36,6 +36,8 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 |---|---|---|
 | [access-1](bugs/access-1.md) | erased controllers accept a revoked operator until a node polls |  |
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
+| [archives-1](bugs/archives-1.md) | a snapshot interrupts system calls |  |
+| [archives-5](bugs/archives-5.md) | an unlogged table and ALTER SYSTEM prevent every archive |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
 | [journal-7](bugs/journal-7.md) | a paused proxy's sessions stall for 30 s |  |
@@ -94,6 +96,11 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [analysis-18](bugs/analysis-18.md) | `top file-hash` omitted written files (also console-4) | console-4 |
 | [analysis-19](bugs/analysis-19.md) | sessions of a lost proxy never closed in the Cowrie export |  |
 | [analysis-20](bugs/analysis-20.md) | mail inside TLS after a packet splice was in no view |  |
+| [archives-2](bugs/archives-2.md) | the programs of a restored slot's boot were in no view |  |
+| [archives-3](bugs/archives-3.md) | the check of a login locked a visit out |  |
+| [archives-4](bugs/archives-4.md) | files of a snapshot or a restore were exported as the attacker's |  |
+| [archives-6](bugs/archives-6.md) | MariaDB's general log showed the flush of a snapshot |  |
+| [archives-7](bugs/archives-7.md) | a command at the instant of a snapshot ended its visit |  |
 | [audit-1](bugs/audit-1.md) | a login during a host's stop lost a saved visit |  |
 | [audit-2](bugs/audit-2.md) | a follower kept a close that the returning proxy had corrected |  |
 | [backups-1](bugs/backups-1.md) | a report of a handoff's loser hides the winner's later write |  |

@@ -177,12 +177,12 @@ func (d *installedDaemon) bind(ctx context.Context, box *sandbox.Sandbox) error 
 }
 
 // stop leaves the server running if it fails.
-func (d *installedDaemon) stop(ctx context.Context, box *sandbox.Sandbox) error {
+func (d *installedDaemon) stop(ctx context.Context, box *sandbox.Sandbox, variables ...string) error {
 	const maxReasonSize = 256
 	if d.stopScript == "" {
 		return errors.ErrUnsupported
 	}
-	output, err := box.ReadOutput(ctx, d.buildCommand(d.stopScript), maxReasonSize)
+	output, err := box.ReadOutput(ctx, d.buildCommand(d.stopScript, variables...), maxReasonSize)
 	switch reason := strings.TrimSpace(string(output)); reason {
 	case "":
 		return err

@@ -47,3 +47,14 @@ func TestSnapshotDuringTheStartOfAProgramKeepsTheSlot(t *testing.T) {
 	expectMatch(t, client.readExchange()[shell.KindData], "^started\n$")
 	takeSnapshot(t, slot)
 }
+
+// Nothing reads the pipe, so the write would never return.
+func TestKnownIssueOfASnapshotThatShortensABlockedWrite(t *testing.T) {
+	t.Parallel()
+	machine, binding := startMachine(t, Options{}), newBinding("ssh", "root")
+	slot := acquireSlot(t, machine, binding)
+	client := openShell(t, slot, binding)
+	client.runCommand(`mkfifo /tmp/pipe; perl -e 'open(F, "+<", "/tmp/pipe"); print syswrite(F, "x" x 1e6)' &>/tmp/result & head -c 1 /tmp/pipe`)
+	takeSnapshot(t, slot)
+	expectMatch(t, client.runCommand("until [ -s /tmp/result ]; do sleep 0.01; done; cat /tmp/result"), `^\d{4,6}$`)
+}

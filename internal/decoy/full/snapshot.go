@@ -84,7 +84,8 @@ func (s *sandboxSlot) WriteSnapshot(ctx context.Context, hasSession bool, snapsh
 		return decoy.ErrSlotBusy
 	}
 	if mustStop {
-		if err := s.daemon.stop(ctx, s.sandbox); err != nil {
+		// The rows matter more than that ALTER SYSTEM takes effect before a reload.
+		if err := s.daemon.stop(ctx, s.sandbox, "MAY_RELOAD=true", "LOGIN_USER="+s.daemon.defaultLogin); err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, s.daemon.resume(ctx, s.sandbox)) }()

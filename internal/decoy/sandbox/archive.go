@@ -69,6 +69,7 @@ func (s *Sandbox) ShutDown(ctx context.Context, exitTimeout time.Duration) error
 func (s *Sandbox) CompleteReboot(ctx context.Context, binding protocol.Binding) error {
 	s.startMonitoring()
 	binding.Kernel = s.selectKernel(binding)
+	defer s.appliedDeltas.beginInterval()() // A scan must not report what the guest writes. The watch has the writes of programs.
 	if _, err := s.call(ctx, &control.CompleteReboot{BootRecords: layout.EncodeBootRecords(binding)}, 0); err != nil {
 		return err
 	}

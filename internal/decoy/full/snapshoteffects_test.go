@@ -1,0 +1,81 @@
+package full
+
+import (
+	"fmt"
+	"io"
+	"sync"
+	"testing"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/decoy/sandbox/audit"
+	"decoysplice/internal/protocol/event"
+)
+
+func TestSnapshotAndRestoreReportNoFile(t *testing.T) {
+	requireHostRoot(t)
+	for _, c := range []struct{ protocol, user, creation string }{
+		{"postgres", "postgres", "CREATE UNLOGGED TABLE t AS SELECT 1"}, {"postgres", "postgres", "CREATE TABLE t AS SELECT 1"}, {"mysql", "root", "CREATE TABLE t SELECT 1"},
+	} {
+		t.Run(c.creation, func(t *testing.T) {
+			t.Parallel()
+			var paths sync.Map
+			options := newDatabaseOptions(t, c.protocol)
+			options.NewDestination = func(string) audit.Destination {
+				return audit.Destination{Report: func(activity event.Activity) bool {
+					if change, isChange := activity.(event.FileChange); isChange {
+						paths.Store(change.Path, nil)
+					}
+					return true
+				}}
+			}
+			machine, binding := startMachine(t, options), newBinding(c.protocol, c.user)
+			slot := acquireSlot(t, machine, binding)
+			runUntracked := func(slot decoy.Slot, query string) string {
+				conn, err := slot.(*sandboxSlot).logIn(t.Context(), binding)
+				testenv.RequireNoError(t, err)
+				defer conn.Close()
+				return getDriverConn(conn).queryText(query)
+			}
+			expectMatch(t, runUntracked(slot, c.creation), "^$")
+			restored := restoreSnapshot(t, machine, binding, takeSnapshot(t, slot))
+			expectMatch(t, runUntracked(restored, "SELECT * FROM t"), "^1$")
+			testenv.RequireNoError(t, slot.Close())
+			testenv.RequireNoError(t, restored.Close())
+			for path := range paths.Range {
+				t.Errorf("%s was reported", path)
+			}
+		})
+	}
+}
+
+func TestSnapshotIsNotInTheGeneralLog(t *testing.T) {
+	t.Parallel()
+	binding := newBinding("mysql", "root")
+	slot := acquireSlot(t, startMachine(t, newDatabaseOptions(t, "mysql")), binding)
+	expectMatch(t, runQueries(t, slot, binding, "SET GLOBAL log_output = 'TABLE', GLOBAL general_log = 1", "FLUSH STATUS"), "^$")
+	takeSnapshot(t, slot)
+	expectMatch(t, runQueries(t, slot, binding, "SELECT group_concat(argument) FROM mysql.general_log WHERE argument RLIKE 'flus[h]'"), "^FLUSH STATUS$")
+}
+
+func TestSnapshotHasUnloggedRowsAfterAlterSystem(t *testing.T) {
+	t.Parallel()
+	machine, binding := startMachine(t, newDatabaseOptions(t, "postgres")), newBinding("postgres", "postgres")
+	slot := acquireSlot(t, machine, binding)
+	expectMatch(t, runQueries(t, slot, binding, "CREATE UNLOGGED TABLE u AS SELECT 8 AS v", "ALTER SYSTEM SET work_mem = '8MB'", "SELECT pg_reload_conf()"), "^true$")
+	for _, current := range []decoy.Slot{restoreSnapshot(t, machine, binding, takeSnapshot(t, slot)), slot} {
+		expectMatch(t, runQueries(t, current, binding, "SELECT v || current_setting('work_mem') FROM u"), "^88MB$")
+	}
+}
+
+func TestKnownIssueOfAnUnloggedTableWithASettingThatNeedsARestart(t *testing.T) {
+	t.Parallel()
+	binding := newBinding("postgres", "postgres")
+	slot := acquireSlot(t, startMachine(t, newDatabaseOptions(t, "postgres")), binding)
+	expectMatch(t, runQueries(t, slot, binding, "CREATE UNLOGGED TABLE u AS SELECT 8"), "^$")
+	for _, setting := range []string{"port = 1", "ssl_key_file = 'absent'"} {
+		expectMatch(t, runQueries(t, slot, binding, "ALTER SYSTEM RESET ALL", "ALTER SYSTEM SET "+setting), "^$")
+		expectMatch(t, fmt.Sprint(slot.(decoy.SnapshotSlot).WriteSnapshot(t.Context(), false, io.Discard)), "postgresql.auto.conf has changed")
+		expectMatch(t, runQueries(t, slot, binding, "TABLE u"), "^8$")
+	}
+}
