@@ -34,8 +34,11 @@ import (
 
 const firstRelease = "0.1.0"
 
+// archivedReleases are those whose files include a bucket's objects.
+var archivedReleases = []string{firstRelease, "cf83a1b", "151484b"}
+
 func runForEachRelease(t *testing.T, check func(t *testing.T, release string)) {
-	for _, release := range []string{firstRelease, "cf83a1b", "151484b"} {
+	for _, release := range append(slices.Clone(archivedReleases), "8d213c5") {
 		t.Run(release, func(t *testing.T) { check(t, release) })
 	}
 }
@@ -172,7 +175,11 @@ func TestManifestsRevealDeletedSegments(t *testing.T) {
 	}
 }
 
-func TestNodesServeTheArchive(t *testing.T) { runForEachRelease(t, checkArchive) }
+func TestNodesServeTheArchive(t *testing.T) {
+	for _, release := range archivedReleases {
+		t.Run(release, func(t *testing.T) { checkArchive(t, release) })
+	}
+}
 
 func checkArchive(t *testing.T, release string) {
 	for name, pattern := range map[string]string{"after eviction": "evicted/capture-*", "with empty disks": ""} {
@@ -218,7 +225,7 @@ func checkHandoffCounters(t *testing.T) {
 }
 
 func TestEventExportResumesAtItsCheckpoint(t *testing.T) {
-	for _, release := range []string{firstRelease, "151484b"} {
+	for _, release := range []string{firstRelease, "151484b", "8d213c5"} {
 		t.Run(release, func(t *testing.T) {
 			extractRelease(t, release)
 			runCommand(t, "export cowrie --output cowrie.json")
