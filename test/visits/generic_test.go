@@ -104,6 +104,20 @@ func TestGenericVisitKeepsItsWritesWhileNoMachineIsFree(t *testing.T) {
 	expectEqual(t, v.runRedis(countList), ":2")
 }
 
+func TestGenericVisitEscalatesAfterAShortage(t *testing.T) {
+	t.Parallel()
+	v := startRedisWithoutReadOnly(t)
+	v.RunCLI(t, "drain", "redis-full")
+	for _, expected := range []string{":1", ":2"} {
+		expectEqual(t, v.runRedis("RPUSH list a"), expected)
+		v.waitForCloses()
+	}
+	v.RunCLI(t, "drain", "redis-full", "--undo")
+	expectEqual(t, v.runRedis(countList), ":2")
+	expectEqual(t, v.runRedis("RPUSH list b"), ":3")
+	expectEqual(t, v.runRedis(countList), ":3")
+}
+
 func TestGenericWritesReachASlotWhenTheVisitEscalates(t *testing.T) {
 	t.Parallel()
 	testenv.RequireProgram(t, "redis-server")
