@@ -108,6 +108,9 @@ func TestHostAttemptsAreReported(t *testing.T) {
 		"198.51.100.2 sinkholed dns example.test [A example.test]", "198.51.100.2 sinkholed http 203.0.113.2:80 [GET http://example.test/a]")
 	events.repeatUntilPresent(t, func() error { return probe.Send(network.Decoy, probe.Build(network.Addresses)) },
 		"decoy0 blocked tcp 203.0.113.2:9 []", "decoy0 blocked icmp 203.0.113.2 []", "decoy0 blocked ip-47 203.0.113.2 []")
+	// Only the header rules block reflected-dns, a query to the sinkhole with a spoofed source.
+	events.repeatUntilPresent(t, func() error { return probe.Send(network.Decoy, probe.Build(network.Addresses)) },
+		fmt.Sprintf("decoy0 blocked udp %s:53 []", network.Addresses.Gateway))
 	events.repeatUntilPresent(t, func() error { return sendDatagrams(network.Decoy, broadcastAddresses...) },
 		"decoy0 blocked udp 255.255.255.255:9 []", "decoy0 blocked udp 239.255.255.250:9 []")
 }
