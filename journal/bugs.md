@@ -101,6 +101,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [archives-4](bugs/archives-4.md) | files of a snapshot or a restore were exported as the attacker's |  |
 | [archives-6](bugs/archives-6.md) | MariaDB's general log showed the flush of a snapshot |  |
 | [archives-7](bugs/archives-7.md) | a command at the instant of a snapshot ended its visit |  |
+| [archives-8](bugs/archives-8.md) | a login just after a host's crash was closed in spite of its archive |  |
 | [audit-1](bugs/audit-1.md) | a login during a host's stop lost a saved visit |  |
 | [audit-2](bugs/audit-2.md) | a follower kept a close that the returning proxy had corrected |  |
 | [backups-1](bugs/backups-1.md) | a report of a handoff's loser hides the winner's later write |  |

@@ -62,7 +62,7 @@ func TestSnapshotHasUnloggedRowsAfterAlterSystem(t *testing.T) {
 	t.Parallel()
 	machine, binding := startMachine(t, newDatabaseOptions(t, "postgres")), newBinding("postgres", "postgres")
 	slot := acquireSlot(t, machine, binding)
-	expectMatch(t, runQueries(t, slot, binding, "CREATE UNLOGGED TABLE u AS SELECT 8 AS v", "ALTER SYSTEM SET work_mem = '8MB'", "SELECT pg_reload_conf()"), "^true$")
+	expectMatch(t, runQueries(t, slot, binding, "CREATE UNLOGGED TABLE u AS SELECT 8 AS v", "ALTER SYSTEM SET work_mem = '8MB'"), "^$")
 	for _, current := range []decoy.Slot{restoreSnapshot(t, machine, binding, takeSnapshot(t, slot)), slot} {
 		expectMatch(t, runQueries(t, current, binding, "SELECT v || current_setting('work_mem') FROM u"), "^88MB$")
 	}

@@ -189,10 +189,18 @@ func (b *bundledBackend) openSession(held *lease, request link.OpenRequest) (pro
 	return nil, fmt.Errorf("%w within %s", errOpenTimeout, b.openTimeout)
 }
 
+// describeLinkFailure makes a returning login wait for the host, or restore its archive. Any other refusal would close it.
+func describeLinkFailure(request link.OpenRequest, err error) error {
+	if request.Returning {
+		return fmt.Errorf("%w: %w", link.ErrHostNotReady, err)
+	}
+	return err
+}
+
 func (b *bundledBackend) openLeg(held *lease, request link.OpenRequest) (protocol.Conn, error) {
 	client := b.client.Load()
 	if client == nil {
-		return nil, errRevoked
+		return nil, describeLinkFailure(request, errRevoked)
 	}
 	request.SlotID, request.ReturnTTL = held.slot.id, b.table.getReturnTTL()
 	if b.host.IsVM() {
@@ -204,8 +212,11 @@ func (b *bundledBackend) openLeg(held *lease, request link.OpenRequest) (protoco
 	if held.slot.decoy.Tier == protocol.Full && !request.Returning {
 		context.AfterFunc(held.slot.ctx, func() { client.Send(link.FrameRelease, request.SlotID) })
 	}
-	if err != nil {
+	if errors.Is(err, link.ErrRefused) {
 		return nil, err
+	}
+	if err != nil {
+		return nil, describeLinkFailure(request, err)
 	}
 	if b.host.IsSingleSlot() && !request.Returning {
 		b.table.updateHosts(func() { b.host.owesReports = b.host.isServingLocked() })

@@ -38,6 +38,44 @@ func (h *hungHost) HandleFrame(frame link.Frame) error {
 	return err
 }
 
+type refusingHost struct{ hungHost }
+
+func (*refusingHost) Open(context.Context, link.OpenRequest) (protocol.Conn, error) {
+	return nil, errors.ErrUnsupported
+}
+
+func TestReturningOpenThatLosesItsHostIsNoRefusalOfTheSlot(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testenv.RequireNoError(t, err)
+	address := listener.Addr().(*net.TCPAddr).AddrPort()
+	a, err := New(Options{Hosts: []config.DecoyHost{{
+		Address: address.Addr(), Port: address.Port(), Decoys: []config.Decoy{{Name: "decoy", Tier: protocol.Full, SessionLimit: 1}},
+	}}})
+	testenv.RequireNoError(t, err)
+	backend := a.table.hosts[0].backend.(*bundledBackend)
+	a.table.setContained(backend.host, true)
+	hostContext, stopHost := context.WithCancel(t.Context())
+	defer stopHost()
+	var servers sync.WaitGroup
+	t.Cleanup(servers.Wait)
+	servers.Go(func() { backend.monitorHost(t.Context()) })
+	hostStopped, host := make(chan struct{}), new(refusingHost)
+	servers.Go(func() {
+		defer close(hostStopped)
+		link.Serve(hostContext, listener, func(context.Context, *link.Control) link.Handler { return host })
+	})
+	testenv.WaitUntil(t, "the host is ready", func() bool { return a.table.checkHosts() == nil })
+	held, request := &lease{slot: &slot{decoy: backend.host.decoys[0]}}, link.OpenRequest{Decoy: "decoy", Returning: true}
+	if _, err := backend.openLeg(held, request); !errors.Is(err, link.ErrRefused) || errors.Is(err, link.ErrHostNotReady) {
+		t.Errorf("the host's refusal has become %v", err)
+	}
+	stopHost()
+	<-hostStopped
+	if _, err := backend.openLeg(held, request); !errors.Is(err, link.ErrHostNotReady) {
+		t.Errorf("the error is %v, expected %v", err, link.ErrHostNotReady)
+	}
+}
+
 func TestOpenOnHungHostTimesOutAndLeaksNoSlot(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testenv.RequireNoError(t, err)
