@@ -61,9 +61,7 @@ func TestVisitsSurviveTheirOwnersAndProxies(t *testing.T) {
 	t.Log("a visit whose slot is destroyed starts over only if it has not written")
 	v.withSource(60).expectOnce(trigger, triggerReply)
 	testenv.RequireNoError(t, v.Kill("full-host-1"))
-	for index := range 12 {
-		v.withSource(index).expectOnce("cat /tmp/f", closedLogin)
-	}
+	expectInEachVisit("cat /tmp/f", closedLogin) // Each login first waits 50 s for a host that can restore its archive.
 	v.withSource(60).expectOnce("echo served", "served")
 }
 
