@@ -15,7 +15,8 @@ $IS_KEY || options=(-o RevokedKeys=none)
 # These settings have no Match block that could override the options.
 exec 9< <(grep -vE '^(authenticationmethods|authorizedprincipals|authorizedkeyscommand)' <<<"${settings:?}")
 # The probe's certificate needs no file or program whose mode sshd checks. Its authority is the first line of perl's arguments.
-exec -a "$PROBE_KEY"$'\n' perl -e 'alarm 60; socket(LISTENER, $ENV{SOURCE} =~ /:/ ? 10 : 2, 1, 0) && listen(LISTENER, 1) or die $!;
+# perl sets that line itself, since a script in its place would drop the name that `exec -a` gives.
+exec perl -e '$0 = "$ENV{PROBE_KEY}\n"; alarm 60; socket(LISTENER, $ENV{SOURCE} =~ /:/ ? 10 : 2, 1, 0) && listen(LISTENER, 1) or die $!;
 	$| = 1; print unpack("x2n", getsockname LISTENER), "\n"; accept(CLIENT, LISTENER) or die $!;
 	$pid = fork and waitpid($pid, 0), exit $? & 127; open STDIN, "<&CLIENT"; open STDOUT, ">&CLIENT"; exec @ARGV' \
 	/usr/sbin/sshd -i -e -f /proc/$$/fd/9 -o PubkeyAuthentication=yes -o MaxAuthTries=6 "${options[@]}" \
