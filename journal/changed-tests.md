@@ -194,3 +194,13 @@ It also read the helpers of the lab tests, the checker and the stages of CI. Ver
 | Scripts and Go tests of known issues | Fixed ones are regression tests; journal-7, 9, 18, 32, 63, 71 and reunion-1 are Go tests | The ports keep their triggers and limits, without the scripts' control runs. Narrower: migration-1 and restore-6 have unit tests in place of a lab, and no test escalates a generic visit after the shortage of protocols-4 |
 | Stages of CI | Six tests of timing run last, on an otherwise idle machine; the race run has all of `capture` | No former test is omitted. Those six keep their own load, but have lost that of other tests. The new `TestVisitsOfTheReleaseKeepTheirFiles` is in no stage, and `test/compatibility` has no files of 8d213c5 |
 | Later, up to 70795304: eviction tests; the simulator's check at a handoff | No slot only saves writes; a slot must have applied the log, not only been sent it | Internals; stricter |
+
+## Changes after 81a97bd4
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestOpenSSHClients/verbose_login` | Runs `cat`, not `true` | As strict, by a second reader (a model) |
+| `TestVisitsSurviveTheirOwnersAndProxies` | Its last 12 logins are concurrent | The same assertion for each. No second reader yet |
+| `test/compatibility` | Has files of 8d213c5 | Closes that gap, except for a bucket's objects and the contents of its visits, which have expired |
+| `TestHostAttemptsAreReported` | Requires that a spoofed query is blocked | Fails without the header rules. `doctor` still cannot see their absence |
+| `TestGenericVisitEscalatesAfterAShortage` | New | Closes the gap of protocols-4 |

@@ -36,8 +36,9 @@ The capture packages allocate such buffers constantly, since the detector also e
 |---|---|---|---|---|
 | Before the redesign of visits | 100 to 135 | 596 s | 7,750 s | Three tests and the linters failed |
 | 3d18f868 | up to 145 | 825 s | 10,545 s | Several tests of the redesign failed |
+| 81a97bd4 | 150 to 270 | 1,688 s | Not measured | The linters and eight tests failed: see below |
 
-Both ended without `test-timing`, which a failure skips. No run had an idle machine, so the target is not yet measured.
+All ended without `test-timing`, which a failure skips. Its six tests passed on their own, in 93 s. No run had an idle machine, so the target is not yet measured.
 The longest sequences were `test/vm` (263 s under light load, 493 and 604 s in these runs) and `decoy/full`.
 
 ## Options that lost
@@ -64,6 +65,12 @@ Exactly then the admitted test is idle, so a waiter borrows its cores (`borrowId
 | `TestRootlessMachinePassesTheSameTests` | Twice, it repeated new tests that need root | Each such test calls `requireHostRoot` and leaves the repetition itself |
 | `TestSnapshotFreezesProgramsUnnoticed`, 5 of 12 runs | A race in the product: `RunFrozen` returned before its tracer thread had exited. The next call took the traced programs for frozen, and they resumed during its snapshot | It waits for that exit; 12 of 12 completed runs pass |
 | `TestEventsSurviveTheCrashOfAnAgentThatCannotLog` | A race in the product: a slot's first scan reported a file that was still open | Fixed in the product |
+| `TestStateCheckWaitsForASilentWrite` | A race in the product: a barrier missed [a pty's pending input](shell-deltas.md) | Fixed in the product |
+| `TestReturningSourceWith400Connections`, `TestRootOnlyLoginRulesAreThoseOfTheImage` | The probe of the image's sshd timed out | Fixed in the product |
+| `TestReplacedPasswordIsRejectedAcrossAHostCrash` | The probe's new certificate was refused if a script had replaced `perl` | Fixed in the product |
+| `TestOpenSSHClients/verbose_login` | sshd itself sends `eow@openssh.com` only if the program exits before the client's EOF | The program is `cat` |
+| `TestVisitsSurviveTheirOwnersAndProxies` | With archives, a refusal takes 50 s. Twelve in series outlasted `return_ttl` | They are concurrent: 72 s instead of 647 s |
+| `TestChangeOfAnyKeyKeepsSessionsAndVisits`, `TestOpenSSHClients/exit_status`, `TestSMTPClients/real` | Their limits of 5, 2 and 15 minutes expired at a load average of 200. With less load they take 48, 63 and 93 s. Why learning from Postfix was ten times slower was not traced | None |
 
 ## Changed tests
 
