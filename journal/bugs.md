@@ -51,6 +51,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [journal-62](bugs/journal-62.md) | evidence is old or partial |  |
 | [journal-63](bugs/journal-63.md) | `stat` shows a replay's change and birth times |  |
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
+| [overload-1](bugs/overload-1.md) | an admitted upload hangs on an overloaded machine |  |
 | [public-4](bugs/public-4.md) | the sinkhole refuses all but three ports |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
 | [spec-19](bugs/spec-19.md) | the overlay cannot rename a directory of the image |  |
@@ -215,6 +216,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [fences-5](bugs/fences-5.md) | a follower and a later export disagree on a close |  |
 | [fences-6](bugs/fences-6.md) | pauses of a proxy and an agent closed idle sessions |  |
 | [fences-7](bugs/fences-7.md) | a short pause closed a busy session and voided its command |  |
+| [field-1](bugs/field-1.md) | the field workload collapses with the shipped defaults |  |
 | [field-2](bugs/field-2.md) | the checker rejects a handoff that precedes the first primary |  |
 | [fin-during-write](bugs/fin-during-write.md) | a FIN during a reply drops pipelined SFTP writes |  |
 | [final-1](bugs/final-1.md) | a follower keeps the early time of a close that late records have moved |  |
@@ -486,6 +488,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [split-echo](bugs/split-echo.md) | the echo of a translated line reaches the attacker |  |
 | [spool-drain](bugs/spool-drain.md) | an agent counted as drained while only it had some events |  |
 | [spool-read](bugs/spool-read.md) | one failed read of the spool kept its events from the log |  |
+| [starvation-1](bugs/starvation-1.md) | visits that only write take the slots of escalations |  |
 | [stix-versions](bugs/stix-versions.md) | a STIX indicator's `modified` went backwards |  |
 | [stopped-switch](bugs/stopped-switch.md) | a stopped switch sent a moved flow to its former owner, which reset it |  |
 | [stress-1](bugs/stress-1.md) | one `scp -r -t` crashes every cheap host |  |
