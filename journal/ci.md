@@ -37,6 +37,7 @@ The capture packages allocate such buffers constantly, since the detector also e
 | Before the redesign of visits | 100 to 135 | 596 s | 7,750 s | Three tests and the linters failed |
 | 3d18f868 | up to 145 | 825 s | 10,545 s | Several tests of the redesign failed |
 | 81a97bd4 | 150 to 270 | 1,688 s | Not measured | The linters and eight tests failed: see below |
+| fe22463 | 100 to 170 | 698 s | Not measured | Three tests failed: see below |
 
 All ended without `test-timing`, which a failure skips. Its six tests passed on their own, in 93 s. No run had an idle machine, so the target is not yet measured.
 The longest sequences were `test/vm` (263 s under light load, 493 and 604 s in these runs) and `decoy/full`.
@@ -68,6 +69,8 @@ Exactly then the admitted test is idle, so a waiter borrows its cores (`borrowId
 | `TestStateCheckWaitsForASilentWrite` | A race in the product: a barrier missed [a pty's pending input](shell-deltas.md) | Fixed in the product |
 | `TestReturningSourceWith400Connections`, `TestRootOnlyLoginRulesAreThoseOfTheImage` | The probe of the image's sshd timed out | Fixed in the product |
 | `TestReplacedPasswordIsRejectedAcrossAHostCrash` | The probe's new certificate was refused if a script had replaced `perl` | Fixed in the product |
+| `TestPersonaOfAnEarlierSlotImageMatchesTheSandbox` | `systemctl` had grown, and earlier personas kept its former size | Fixed in the product |
+| `TestBuildThatRollsStateBackFails` | The killed host had no session. In other runs, idle archives left only two violations | Both hosts are killed, and the defect also prevents those archives: 13 violations in each of two runs |
 | `TestOpenSSHClients/verbose_login` | sshd itself sends `eow@openssh.com` only if the program exits before the client's EOF | The program is `cat` |
 | `TestVisitsSurviveTheirOwnersAndProxies` | With archives, a refusal takes 50 s. Twelve in series outlasted `return_ttl` | They are concurrent: 72 s instead of 647 s |
 | `TestChangeOfAnyKeyKeepsSessionsAndVisits`, `TestOpenSSHClients/exit_status`, `TestSMTPClients/real` | Their limits of 5, 2 and 15 minutes expired at a load average of 200. With less load they take 48, 63 and 93 s. Why learning from Postfix was ten times slower was not traced | None |
