@@ -38,6 +38,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
 | [archives-1](bugs/archives-1.md) | a snapshot interrupts system calls |  |
 | [archives-5](bugs/archives-5.md) | an unlogged table and ALTER SYSTEM prevent every archive |  |
+| [guest-start](bugs/guest-start.md) | a guest never becomes ready |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
 | [journal-7](bugs/journal-7.md) | a paused proxy's sessions stall for 30 s |  |
@@ -221,6 +222,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [fin-during-write](bugs/fin-during-write.md) | a FIN during a reply drops pipelined SFTP writes |  |
 | [final-1](bugs/final-1.md) | a follower keeps the early time of a close that late records have moved |  |
 | [fins-1](bugs/fins-1.md) | an upload on stdin is misnamed after `set -e;`, or by `cp /dev/stdin` |  |
+| [follow-1](bugs/follow-1.md) | a connection follows its visit to another decoy than its slot's |  |
 | [follower-retraction](bugs/follower-retraction.md) | a follower kept events that a takeover or handoff voided later |  |
 | [fuzz-1](bugs/fuzz-1.md) | an export of files left a temporary file with keystrokes |  |
 | [guards-1](bugs/guards-1.md) | an upload on stdin vanished if its command mentioned sftp-server or scp |  |

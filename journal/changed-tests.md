@@ -201,7 +201,7 @@ It also read the helpers of the lab tests, the checker and the stages of CI. Ver
 |---|---|---|
 | `TestOpenSSHClients/verbose_login` | Runs `cat`, not `true` | As strict, by a second reader (a model) |
 | `TestVisitsSurviveTheirOwnersAndProxies` | Its last 12 logins are concurrent | As strict, by a second reader (a model): the same 12 visits and assertion |
-| `TestBuildThatRollsStateBackFails` | Kills both full hosts, not one; its defect also prevents idle archives | The same assertion, on more rollbacks. The product's run of that workload is unchanged. No second reader yet |
+| `TestBuildThatRollsStateBackFails` | Kills both full hosts, not one; its defect also prevents idle archives | The same assertion, on more rollbacks. The product's run of that workload is unchanged. A second reader (a model) agrees |
 | `test/compatibility` | Has files of 8d213c5 | Closes that gap, except for a bucket's objects and the contents of its visits, which have expired |
 | `TestHostAttemptsAreReported` | Requires that a spoofed query is blocked | Fails without the header rules. `doctor` still cannot see their absence |
 | `TestGenericVisitEscalatesAfterAShortage` | New | Closes the gap of protocols-4 |

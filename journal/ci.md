@@ -38,8 +38,9 @@ The capture packages allocate such buffers constantly, since the detector also e
 | 3d18f868 | up to 145 | 825 s | 10,545 s | Several tests of the redesign failed |
 | 81a97bd4 | 150 to 270 | 1,688 s | Not measured | The linters and eight tests failed: see below |
 | fe22463 | 100 to 170 | 698 s | Not measured | Three tests failed: see below |
+| d894f15 | No other load | 525 s | Not measured | Two tests failed: [follow-1](bugs/follow-1.md) and [guest-start](bugs/guest-start.md) |
 
-All ended without `test-timing`, which a failure skips. Its six tests passed on their own, in 93 s. No run had an idle machine, so the target is not yet measured.
+All ended without `test-timing`, which a failure skips. Its six tests passed on their own, in 93 s. Together that just exceeds ten minutes.
 The longest sequences were `test/vm` (263 s under light load, 493 and 604 s in these runs) and `decoy/full`.
 
 ## Options that lost

@@ -44,9 +44,22 @@ One `perf` profile of each at scale 0.15, in percent of the machine:
 | The shell emulator (`session.Write`) | 0.3 | 1.0 |
 | Of that, `Node.getAttributes`, which checksums a small file again at each write | | 0.3 |
 
-These rows explain under half of the rise. To try, each by itself:
+These rows explain under half of the rise.
 
-1. Check a follower's state only before its promotion. One that keeps up is now checked after every write, although few are promoted.
+A follower that keeps up is checked after every write, although few are promoted. An experiment removed `l.replay.offset < m.log.idleOffset`
+from `isDeferred` in `checkIdleState`, which leaves only the check before a promotion. The runs used `--warmup 63s --duration 20s`.
+
+| | d894f15 | The experiment |
+|---|---|---|
+| Seconds that the VM waited for its host's processors | 133, 67, 68 | 38, 8, 28 |
+| Unnoticed handoffs, % of about 75 | 4.4 (an invalid run), 37.8, 12.3 | 84.6, 94.7, 88.0 |
+| CPU seconds of full hosts | 190, 174, 193 | 166, 167, 171 |
+
+The waits differ too, so the gain is uncertain. The experiment is not shipped: a session that escalates while a command runs would get no check at all.
+
+To try, each by itself:
+
+1. Check a follower's state less often, but always at its last idle point before a promotion.
 2. Emit no `Payload` for a session without a visit. Each uploaded byte now returns from the emulator to the proxy.
 3. Keep a running checksum of small files.
 4. Time `CauseTracker.beginCause`, which lists a slot's processes before each command, and the creation of cgroups.

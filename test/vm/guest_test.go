@@ -58,6 +58,10 @@ func runLabUp(t *testing.T, directory string, flags ...string) *cluster {
 	binary := labtest.Build(t)
 	output, err := exec.Command(binary, append([]string{"lab", "up", "--detach", "--dir", directory}, flags...)...).CombinedOutput()
 	if err != nil {
+		paths, _ := filepath.Glob(filepath.Join(directory, lab.LogDirectoryName, "agent-*.log")) // The pattern is valid.
+		for _, path := range paths {
+			t.Logf("%s ends:\n%s", path, lab.ReadLogTail(path))
+		}
 		t.Fatalf("lab up: %v\n%s", err, output)
 	}
 	running, err := lab.Open(directory)

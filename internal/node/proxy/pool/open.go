@@ -30,6 +30,9 @@ type attempt struct {
 // for a whole machine to become free, but not for a slot. ctx applies only to the call. Unless ctx
 // ends, an error wraps ErrUnavailable.
 func (p *Pool) Open(ctx context.Context, request Request) (*Lease, error) {
+	if request.Slot.Decoy != "" {
+		request.Decoy = request.Slot.Decoy
+	}
 	if request.Decoy != "" {
 		return p.leaseNamedDecoy(ctx, request, func(client *link.Client, converted link.OpenRequest) (*link.Leg, error) {
 			return client.Open(ctx, converted)

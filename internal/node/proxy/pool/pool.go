@@ -48,7 +48,7 @@ type Request struct {
 	Epoch uint32
 	// Speculative lets the agent evict the lease until Claim is called.
 	Speculative bool
-	// Slot is the visit's slot, for OpenInSlot.
+	// Slot, if set, is the visit's slot. Its decoy takes the place of Decoy.
 	Slot visit.Slot
 	// GetMinGeneration, if not nil, supplies link.OpenRequest.MinGeneration for each attempt.
 	GetMinGeneration func() uint64

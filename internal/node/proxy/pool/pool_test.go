@@ -9,6 +9,7 @@ import (
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/visit"
 )
@@ -141,6 +142,22 @@ func TestRetainedSlotOutlivesItsProxyAndOthersDoNot(t *testing.T) {
 	request.Binding = newRequest(protocol.Full).Binding
 	if _, err := second.OpenInSlot(t.Context(), request); !errors.Is(err, visit.ErrSlotGone) {
 		t.Errorf("another visit got the error %v, expected %v", err, visit.ErrSlotGone)
+	}
+}
+
+func TestFollowerReachesASlotWhoseDecoyWouldNotBeSelected(t *testing.T) {
+	c := startCluster(t, 1)
+	p, request := c.startPool(t), newRequest(protocol.Full)
+	first := openLease(t, p, request)
+	first.Retain()
+	expected := readSlotID(t, first)
+	request.Slot = visit.Slot{Decoy: first.Decoy(), SessionID: request.Binding.SessionID, Leg: request.Binding.Leg}
+	request.Binding.SessionID, request.Exclude = "follower", []string{first.Decoy()}
+	testenv.WaitUntil(t, "the agent has retained the slot", func() bool {
+		return p.ChangeSlot(t.Context(), request.Binding, request.Slot, link.SlotRenew) == nil
+	})
+	if actual := readSlotID(t, openLease(t, p, request)); actual != expected {
+		t.Errorf("the follower is in slot %s, expected %s", actual, expected)
 	}
 }
 

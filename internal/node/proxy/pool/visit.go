@@ -22,9 +22,9 @@ var ErrSlotUnreachable = errors.New("the visit's slot is unreachable")
 // request.HasWrites also for an agent that restarts. An error wraps
 // visit.ErrSlotGone or ErrSlotUnreachable unless the slot has refused the session.
 func (p *Pool) OpenInSlot(ctx context.Context, request Request) (*Lease, error) {
-	request.Tier, request.Decoy = protocol.Full, request.Slot.Decoy
+	request.Tier = protocol.Full
 	retry := backoff.Backoff{Minimum: 20 * time.Millisecond, Maximum: time.Second}
-	for p.findAgent(request.Decoy) != nil {
+	for p.findAgent(request.Slot.Decoy) != nil {
 		lease, err := p.Open(ctx, request)
 		switch isSilent := errors.Is(err, ErrUnreachable) || link.IsRefusal(err, link.ErrHostNotReady); {
 		case err == nil:
