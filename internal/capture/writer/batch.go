@@ -27,6 +27,8 @@ type batch struct {
 	// due is true once the batch is awaited or has been submitted.
 	due       atomic.Bool
 	submitted atomic.Bool
+	// isDueSoon is true after Stream.ScheduleFlush.
+	isDueSoon atomic.Bool
 	// urgent is true after Stream.Expedite.
 	urgent atomic.Bool
 	// hasCommand exempts a bulk batch from its lane's spacing.
@@ -45,6 +47,7 @@ func (l *lane) allocateBatch() *batch {
 	allocated.creationTime, allocated.completion = time.Now(), nil
 	allocated.due.Store(false)
 	allocated.submitted.Store(false)
+	allocated.isDueSoon.Store(false)
 	allocated.urgent.Store(false)
 	allocated.hasCommand.Store(false)
 	allocated.referenceCount.Store(1)
@@ -52,6 +55,14 @@ func (l *lane) allocateBatch() *batch {
 }
 
 func (b *batch) isFull() bool { return len(b.data) >= targetBatchSize || b.completion != nil }
+
+// getFlushTime returns when the batch is submitted although nobody awaits it.
+func (b *batch) getFlushTime() time.Time {
+	if b.isDueSoon.Load() {
+		return b.creationTime.Add(scheduledFlushDelay)
+	}
+	return b.creationTime.Add(lazyFlushDelay)
+}
 
 func (b *batch) release() {
 	if b.referenceCount.Add(-1) == 0 && cap(b.data) <= maxPooledCapacity {

@@ -17,6 +17,8 @@ import (
 const (
 	// lazyFlushDelay is how long a batch that nobody awaits stays open.
 	lazyFlushDelay = 50 * time.Millisecond
+	// scheduledFlushDelay exceeds the time in which an emulator answers most inputs.
+	scheduledFlushDelay = 2 * time.Millisecond
 	// pipelineDepth is the number of batches in flight at which a batch that is
 	// not full stays open and collects more records.
 	pipelineDepth = 8
@@ -180,7 +182,7 @@ func (l *lane) takeReadyBatch(now time.Time) (ready *batch, deadline time.Time) 
 		if batchCount >= pipelineDepth {
 			return nil, time.Time{}
 		}
-		if flushTime := oldest.creationTime.Add(lazyFlushDelay); !oldest.due.Load() && now.Before(flushTime) {
+		if flushTime := oldest.getFlushTime(); !oldest.due.Load() && now.Before(flushTime) {
 			return nil, flushTime
 		}
 		if now.Before(l.nextFlushTime) && !oldest.hasCommand.Load() {

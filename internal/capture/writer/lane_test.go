@@ -83,3 +83,20 @@ func TestSpacingFollowsLatencyWithinLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplyJoinsTheBatchOfAScheduledFlush(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newStoppedWriter()
+		stream, interactive := w.OpenStream(record.NewSessionID()), w.lanes[record.Interactive]
+		stream.AppendWire([]byte("id\n"))
+		stream.ScheduleFlush()
+		if ready, deadline := interactive.takeReadyBatch(time.Now()); ready != nil || time.Until(deadline) != scheduledFlushDelay {
+			t.Fatalf("the input's batch is due in %s, expected %s", time.Until(deadline), scheduledFlushDelay)
+		}
+		stream.AppendMessage(protocol.Output, protocol.Message{Data: []byte("uid=0")})
+		time.Sleep(scheduledFlushDelay)
+		if ready, _ := interactive.takeReadyBatch(time.Now()); ready == nil || len(slices.Collect(ready.data.Records())) != 2 {
+			t.Fatal("the input and its reply are not one batch")
+		}
+	})
+}

@@ -232,6 +232,18 @@ func (s *Stream) StartFlush() {
 	s.startFlushLocked(s.lastSequence)
 }
 
+// ScheduleFlush is StartFlush after a short delay, in which the reply to an
+// input can join the input's batch. One sync then covers both.
+func (s *Stream) ScheduleFlush() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, pending := range s.pending {
+		if !pending.batch.isDueSoon.Swap(true) && !pending.batch.due.Load() {
+			signal(pending.batch.lane.wakeup)
+		}
+	}
+}
+
 // Expedite is StartFlush for the rare records whose delay matters most. They
 // wait for no other session's, and go to three nodes.
 func (s *Stream) Expedite() {

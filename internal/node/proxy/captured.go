@@ -145,7 +145,7 @@ func (c *capturedConn) WaitCapacity() error { return c.log.WaitCapacity(c.ctx) }
 func (c *capturedConn) WaitDurable() error { return c.log.WaitDurable(c.ctx, c.barrier.Load()) }
 
 // StartFlush implements gate.Log.
-func (c *capturedConn) StartFlush() { c.log.StartFlush() }
+func (c *capturedConn) StartFlush() { c.log.ScheduleFlush() }
 
 // WaitMemory implements gate.Log.
 func (c *capturedConn) WaitMemory() error { return c.log.WaitMemory(c.ctx) }

@@ -238,17 +238,18 @@ func (r *relay) logReadInput(input protocol.Message) (sequence uint64) {
 	return r.socket.log.AppendMessage(protocol.Input, input)
 }
 
-// submitInput sends input to the log and to the machine in parallel.
+// submitInput sends input to the log and to the machine in parallel. An emulator's
+// reply, or the input's ACK, starts the flush, so that both records share one sync.
 func (r *relay) submitInput(input protocol.Message) {
 	r.submitLoggedInput(input, r.socket.log.AppendMessage(protocol.Input, input))
 }
 
 func (r *relay) submitLoggedInput(input protocol.Message, sequence uint64) {
 	r.socket.raiseBarrier(sequence)
-	if !input.Has(protocol.Continue) {
-		r.socket.log.StartFlush()
-	}
 	r.step(func(time.Duration) {
+		if !input.Has(protocol.Continue) && r.machine.GetTier() == protocol.Full {
+			r.socket.log.StartFlush()
+		}
 		r.splice.inputSize += uint64(len(input.Data))
 		r.announceWriteLocked(input)
 		r.machine.HandleInput(input)
