@@ -179,6 +179,8 @@ type Binding struct {
 	GrantsCredits bool `json:"grants_credits,omitempty"`
 	// HasExternalMachines is set if the session may be handed off to a machine that ignores Seed.
 	HasExternalMachines bool `json:"has_external_machines,omitempty"`
+	// OmitsPayloads is set if no visit stores the session's deltas, which then need no Delta.Payload.
+	OmitsPayloads bool `json:"omits_payloads,omitempty"`
 	// Kernel is set for SSH on a full machine, if the persona has one.
 	Kernel *Kernel `json:"kernel,omitempty"`
 	// HostKeys is set only for a whole machine.

@@ -342,3 +342,54 @@ func TestUnparsedDataNeedsNoPin(t *testing.T) {
 	h.printOnChannel(0, 0, "ok", 0)
 	h.expectEffects("send 0 write", "deliver ok")
 }
+
+// newFollowedHarness returns a session whose speculative target, leg 1, has replayed a write without a check.
+func newFollowedHarness(t *testing.T) *harness {
+	t.Helper()
+	h := newVisitHarness(t)
+	h.machine.options.FollowerDebt = testLatency
+	h.submitCommand("write")
+	h.expectEffects("send 0 write", "open 1 full")
+	h.openLeg(1)
+	h.emitWrite(0, "f")
+	h.sendReply(0, "ok")
+	h.expectEffects("append 1 f", "send 1 write", "send 1 expected f", "deliver ok")
+	h.sendReply(1, "ok")
+	h.submitCommand("read")
+	h.expectEffects("send 0 read")
+	h.sendReply(0, "content")
+	h.expectEffects("deliver content")
+	h.expectEffects("send 1 read")
+	h.sendReply(1, "content")
+	return h
+}
+
+func TestSlotThatKeepsUpIsCheckedOnceBeforeItsPromotion(t *testing.T) {
+	t.Run("trigger", func(t *testing.T) {
+		h := newFollowedHarness(t)
+		h.submitCommand("trigger")
+		h.expectEffects("claim 1", "send 1 check", "send 1 trigger")
+	})
+	t.Run("refusal of a typed command", func(t *testing.T) {
+		h := newFollowedHarness(t)
+		h.sendInput("unknown", protocol.Interactive)
+		h.expectEffects("send 0 unknown", "send 1 unknown")
+		h.sendInput("\r", protocol.Interactive|protocol.Submit)
+		h.expectEffects("send 0 \r")
+		h.sendOutput(0, "failure", protocol.End|protocol.Unsupported)
+		h.expectEffects("claim 1", "send 1 check", "send 1 \r")
+	})
+	t.Run("trigger beside a running command", func(t *testing.T) {
+		h := newFollowedHarness(t)
+		h.sendOnChannel(1, "slow", protocol.Submit)
+		h.sendOnChannel(2, "slower", protocol.Submit)
+		h.advanceClock(0)
+		h.sendOnChannel(3, "trigger", protocol.Submit)
+		h.expectEffects("send 0 slow", "send 0 slower", "send 1 check", "send 1 slow", "send 1 slower", "claim 1", "send 1 trigger")
+	})
+	t.Run("background job", func(t *testing.T) {
+		h := newFollowedHarness(t)
+		h.runExchange("job 1m", "started")
+		h.expectEffects("send 1 check", "send 1 job 1m")
+	})
+}

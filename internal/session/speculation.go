@@ -42,6 +42,8 @@ type speculationState struct {
 	isBenign bool
 	// isTransferring is set if the last input was a file access, or the data of a running command.
 	isTransferring bool
+	// isFileOpen is set if it was a file access.
+	isFileOpen bool
 	// The primary has answered the inputs before the offset emulatedEnd exactly,
 	// and a full machine has run those before executedEnd.
 	emulatedEnd, executedEnd int64

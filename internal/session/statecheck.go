@@ -10,7 +10,7 @@ import (
 )
 
 // Equal replies do not prove equal files. A follower therefore also gets the primary's deltas, and
-// compares its state with them whenever no command runs. Later inputs do not wait for its verdict.
+// compares its state with them while no command runs. Later inputs do not wait for its verdict.
 
 // verdictLimit bounds the logged text of a verdict.
 const verdictLimit = 4 << 10
@@ -82,19 +82,38 @@ func (m *Machine) replayStateEntry(l *leg, entry transcript.Entry) bool {
 	return l.isFollower()
 }
 
+// isBusy reports whether the primary may be writing, so that no follower can be compared with it. A transfer counts as one command.
+func (m *Machine) isBusy(continuesTransfer bool) bool {
+	return m.now < m.voters.jobEndTime || continuesTransfer && m.speculation.isFileOpen || slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.submitted })
+}
+
 // observeIdleInput precedes the dispatch of input.
 func (m *Machine) observeIdleInput(input protocol.Message) {
-	if len(m.exchanges) == 0 && m.now >= m.voters.jobEndTime && !isFileAccess(input) {
+	if !m.isBusy(isFileAccess(input)) {
 		m.log.idleOffset = m.options.Transcript.Size()
+	}
+	m.speculation.isFileOpen = isFileAccess(input)
+}
+
+// needsIdleCheck reports whether l is compared before entry, an input. A check takes a slot longer than most commands, and
+// it restores volatile contents without one. It therefore gets one only where the session may stay busy until the handoff.
+func (m *Machine) needsIdleCheck(l *leg, entry transcript.Entry) bool {
+	switch input := entry.Message; {
+	case !l.replay.isIdle():
+		return false
+	case l.tier != protocol.Full || input.IsStateMessage():
+		return len(l.replay.channels) == 0 && entry.Time >= m.voters.jobEndTime && !isFileAccess(input)
+	case !m.delimitsScripts(l) && input.Has(protocol.Submit) && m.inputs.findScript(input.Channel) != nil:
+		return true // To l, the whole script is one command.
+	default:
+		return l.replay.offset == m.log.idleOffset && m.isBusy(true)
 	}
 }
 
-// checkIdleState precedes the replay of entry, an input. A check takes a slot longer than
-// most commands, so one that lags gets only the last. It restores volatile contents without one.
+// checkIdleState precedes the replay of entry, an input.
 func (m *Machine) checkIdleState(l *leg, entry transcript.Entry) {
 	input := entry.Message
-	isDeferred := l.tier == protocol.Full && l.replay.offset < m.log.idleOffset && !input.IsStateMessage()
-	if !isDeferred && len(l.replay.channels) == 0 && entry.Time >= m.voters.jobEndTime && !isFileAccess(input) {
+	if m.needsIdleCheck(l, entry) {
 		m.sendStateCheck(l)
 	}
 	if !input.IsStateMessage() {

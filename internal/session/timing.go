@@ -31,6 +31,8 @@ type channelProgress struct {
 	text, write          milestone
 	// isRunning is set from a command until its end.
 	isRunning, maySleep bool
+	// isTyping is set while the open exchange has only keys.
+	isTyping bool
 	// signalKey is set while such a key waits for the start of the program that it ends.
 	signalKey milestone
 	// laterSleepTime is the start of the command's last sleep that follows another, or 0.
@@ -58,6 +60,11 @@ func (r *replayState) ensureProgress(channelNumber uint32) *channelProgress {
 		index, r.channels = len(r.channels), append(r.channels, channelProgress{number: channelNumber, commandLag: r.maximumLag, inputLag: r.maximumLag})
 	}
 	return &r.channels[index]
+}
+
+// isIdle reports whether no command was running at the follower's offset.
+func (r *replayState) isIdle() bool {
+	return !slices.ContainsFunc(r.channels, func(p channelProgress) bool { return !p.isTyping || p.write.isSet })
 }
 
 // countOpenExchanges returns the exchanges with an input that a channel has after message, if it had count.
@@ -94,6 +101,7 @@ func (l *leg) trackInput(entry transcript.Entry, primaryTier protocol.Tier, keep
 	if isTimed(input) && (p.openCount == 0 || !input.Has(protocol.Interactive)) {
 		p.commandLag = lag
 	}
+	p.isTyping = isKeystroke(input) && (p.isTyping || p.openCount == 0) || p.isTyping && !isTimed(input)
 	p.isRunning = p.isRunning || input.Has(protocol.Submit)
 	p.openCount = countOpenExchanges(p.openCount, protocol.Input, input)
 	l.replay.dropIdleChannels()

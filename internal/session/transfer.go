@@ -2,6 +2,7 @@ package session
 
 import (
 	"slices"
+	"time"
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/session/transcript"
@@ -9,6 +10,9 @@ import (
 
 // replayPipelineLimit bounds the replies that a follower owes.
 const replayPipelineLimit = 64
+
+// overlapLatency is several times the cost of a state check.
+const overlapLatency = 10 * time.Millisecond
 
 // transferState is a follower's progress through a run of file accesses.
 type transferState struct {
@@ -71,6 +75,11 @@ func (m *Machine) isBatchOpen(l *leg, input protocol.Message) bool {
 		// Keys do not wait, since a trigger would have to wait for their echo.
 		isTyping := len(m.exchanges) == 1 && m.exchanges[0].interactive && !m.exchanges[0].submitted
 		isAnswered := l.replay.offset < s.emulatedEnd || s.hasUnsupported && l.replay.offset < m.repliedOffset
+		// An overlap with the paced delay costs a state check, which only a slow command is worth.
+		if l.check.isDue && l.replay.offset == m.log.idleOffset && len(m.exchanges) == 1 {
+			x := m.exchanges[0]
+			isAnswered = isAnswered && x.endTime-x.submitTime >= overlapLatency
+		}
 		return !isAnswered && !isTyping && len(m.exchanges) <= 1
 	}
 }

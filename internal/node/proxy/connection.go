@@ -66,7 +66,7 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 	c := s.newConnection(ctx, current, socket, protocol.Binding{
 		SessionID: sessionID.String(), Protocol: protocolName, Persona: personaName,
 		Source: source, Target: target, StartTime: time.Now(), Seed: rand.Uint64(), GrantsCredits: true,
-		HasExternalMachines: hasExternalMachines(current.deployment, personaName, protocolName),
+		HasExternalMachines: hasExternalMachines(current.deployment, personaName, protocolName), OmitsPayloads: current.deployment.ReturnTTL == 0,
 	}, s.capture.OpenStream(sessionID))
 	defer c.releaseLog()
 	s.metrics.sessions.Increment(protocolName)

@@ -48,14 +48,14 @@ func (s *session) reportChanges(index int) {
 	files := s.system.FileSystem
 	for operations := files.TakeOperations(); len(operations) > 0; {
 		var delta protocol.Message
-		delta, operations = encodeDelta(operations, s.newRenderer())
+		delta, operations = s.encodeDelta(operations, s.newRenderer())
 		delta.Flags |= s.deltaFlags
 		s.setQuota(s.remainingBytes - int64(len(delta.Data)))
 		s.queueStateOutput(delta, index)
 	}
 	for _, number := range slices.Sorted(maps.Keys(s.channels)) {
 		if operation, hasChanged := s.channels[number].reportDirectory(); hasChanged {
-			delta, _ := encodeDelta([]statedelta.Operation{operation}, nil)
+			delta, _ := s.encodeDelta([]statedelta.Operation{operation}, nil)
 			delta.Flags |= protocol.Immediate | s.deltaFlags&protocol.Unsupported
 			s.queueStateOutput(delta, index)
 		}
@@ -95,7 +95,7 @@ func (s *session) setQuota(remainingBytes int64) {
 }
 
 // encodeDelta returns the message for as many of operations as fit in one, and the others. renderer may be nil.
-func encodeDelta(operations []statedelta.Operation, renderer *script.Builder) (delta protocol.Message, rest []statedelta.Operation) {
+func (s *session) encodeDelta(operations []statedelta.Operation, renderer *script.Builder) (delta protocol.Message, rest []statedelta.Operation) {
 	sizeLimit := protocol.MaxDataSize - 2*statedelta.InlineSizeLimit // The last operation may exceed it.
 	if renderer != nil {
 		sizeLimit -= script.SizeFactor * statedelta.InlineSizeLimit
@@ -126,7 +126,9 @@ func encodeDelta(operations []statedelta.Operation, renderer *script.Builder) (d
 		encoded = renderer.Finish().Prepend(encoded)
 	}
 	delta = protocol.NewDelta(protocol.Delta{Operations: encoded})
-	delta.Data = slices.Concat(append([][]byte{delta.Data}, payloads...)...)
+	if !s.system.Binding.OmitsPayloads {
+		delta.Data = slices.Concat(append([][]byte{delta.Data}, payloads...)...)
+	}
 	protocol.SetFingerprint(&delta, computeFingerprint(included))
 	return delta, operations
 }

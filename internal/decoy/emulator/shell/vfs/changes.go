@@ -158,9 +158,8 @@ func (n *Node) getAttributes() statedelta.Attributes {
 	hasFields := false
 	switch summary := n.content.summary; {
 	case n.isInline():
-		for _, stored := range n.content.chunks {
-			attributes.Checksum, hasFields = statedelta.UpdateChecksum(attributes.Checksum, stored.GetBytes()), hasFields || len(stored.Fields) > 0
-		}
+		scan := n.content.scanChunks()
+		attributes.Checksum, hasFields = scan.checksum, scan.hasFields
 	case summary != nil:
 		attributes.Checksum, hasFields = summary.checksum, summary.hasFields
 	default:

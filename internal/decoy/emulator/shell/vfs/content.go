@@ -102,11 +102,27 @@ type content struct {
 	summary *Summary
 	// isInexact is set if a replay may write other bytes, although no field says so.
 	isInexact bool
+	scanned   chunkScan
 }
 
-func (c *content) differsInReplay() bool {
-	return c.isInexact || slices.ContainsFunc(c.chunks, func(stored chunk) bool { return differsInReplay(stored.Text) })
+// chunkScan describes the first count chunks, so that an append does not read them again.
+type chunkScan struct {
+	count                      int
+	checksum                   uint32
+	hasFields, differsInReplay bool
 }
+
+func (c *content) scanChunks() chunkScan {
+	s := &c.scanned
+	for _, stored := range c.chunks[s.count:] {
+		s.checksum = statedelta.UpdateChecksum(s.checksum, stored.GetBytes())
+		s.hasFields, s.differsInReplay = s.hasFields || len(stored.Fields) > 0, s.differsInReplay || differsInReplay(stored.Text)
+	}
+	s.count = len(c.chunks)
+	return *s
+}
+
+func (c *content) differsInReplay() bool { return c.isInexact || c.scanChunks().differsInReplay }
 
 func (c *content) getStoredSize() int64 {
 	if len(c.chunks) == 0 {
@@ -126,7 +142,7 @@ func (c *content) dropChunks(q *quota, offset int64) {
 	for _, dropped := range c.chunks[index:] {
 		q.resize(q.size - int64(dropped.EstimateMemory()))
 	}
-	c.chunks = slices.Clone(c.chunks[:index])
+	c.chunks, c.scanned = slices.Clone(c.chunks[:index]), chunkScan{}
 }
 
 // appendData adds data, which it retains, to a file of fileSize bytes.
@@ -164,7 +180,7 @@ func (c *content) copyFrom(q *quota, source *content) {
 
 // overwriteData replaces stored bytes. The chunks that it touches lose their fields.
 func (c *content) overwriteData(q *quota, changes *undo.Log, offset int64, data string) {
-	c.summary = nil
+	c.summary, c.scanned = nil, chunkScan{}
 	for index := c.findChunk(offset); index < len(c.chunks) && data != ""; index++ {
 		stored := &c.chunks[index]
 		undo.SaveValue(changes, stored)

@@ -86,7 +86,7 @@ func (f *FileSystem) saveNode(node *Node) {
 	undo.SaveValue(f.changes, node)
 	if stored := node.content; stored != nil {
 		f.changes.SaveOnce(stored, func() func() {
-			previous := content{stored.chunks, stored.summary.clone(), stored.isInexact}
+			previous := content{chunks: stored.chunks, summary: stored.summary.clone(), isInexact: stored.isInexact}
 			return func() { *stored = previous }
 		})
 	}
