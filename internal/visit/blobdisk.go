@@ -16,6 +16,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/base/atomicfile"
 )
 
 const (
@@ -87,15 +89,7 @@ func (d blobDirectory) openFile(name blobName, flag int) (blobFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &diskFile{File: file, syncName: sync.OnceValue(d.syncNames)}, nil
-}
-
-func (d blobDirectory) syncNames() error {
-	directory, err := os.Open(string(d))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return &diskFile{File: file, syncName: sync.OnceValue(func() error { return atomicfile.SyncDirectory(string(d)) })}, nil
 }
 
 func (d blobDirectory) removeFile(name blobName) error { return os.Remove(d.getPath(name)) }

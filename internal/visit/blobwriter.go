@@ -71,7 +71,7 @@ func (w *blobWriter) addFrame(added Entry) error {
 	return w.buffer.addFrame(added)
 }
 
-// flush returns once all holders have the frames.
+// flush returns once all holders have synced the frames.
 func (w *blobWriter) flush() error {
 	if err := w.buffer.flush(); err != nil {
 		return err
@@ -156,7 +156,7 @@ func (m *Member) createBlob(ctx context.Context, firstFrame uint64, timeout time
 	if len(ownerNames) == 0 {
 		return nil, ErrNoQuorum
 	}
-	request := callRequest{Key: NewKey(m.binding), Blob: Blob{ID: rand.Uint64() | 1, FirstFrame: firstFrame}, NeedsSync: len(ownerNames) == 1}
+	request := callRequest{Key: NewKey(m.binding), Blob: Blob{ID: rand.Uint64() | 1, FirstFrame: firstFrame}}
 	return m.client.openBlobWriter(ctx, m.client.selectHolders(ownerNames, ownerNames), timeout, request)
 }
 

@@ -17,7 +17,7 @@ const chunkSize = 256 << 10
 type operation string
 
 const (
-	// operationWriteBlob is followed by chunks. An empty one asks for a blobReply.
+	// operationWriteBlob is followed by chunks. An empty one asks for a sync and a blobReply.
 	operationWriteBlob operation = "write_blob"
 	// operationReadBlob gets a blobReply, and then chunks if the copy is complete.
 	operationReadBlob operation = "read_blob"
@@ -35,7 +35,6 @@ type callRequest struct {
 	Key       Key        `json:"key,omitzero"`
 	Blob      Blob       `json:"blob,omitzero"`
 	Frames    frameRange `json:"frames,omitzero"`
-	NeedsSync bool       `json:"needs_sync,omitempty"`
 }
 
 type blobReply struct {

@@ -47,13 +47,11 @@ type entry struct {
 	promise ballot
 	// copiedBallot is that of the latest record from a repair or from the disk.
 	copiedBallot ballot
-	// loggedBallot and loggedPromise would survive a crash.
+	// loggedBallot and loggedPromise are synced.
 	loggedBallot, loggedPromise ballot
-	// needsSync extends that to a loss of power.
-	needsSync   bool
-	blobs       map[uint64]*storedBlob // by id
-	storedBytes int64
-	members     map[*memberConn]struct{}
+	blobs                       map[uint64]*storedBlob // by id
+	storedBytes                 int64
+	members                     map[*memberConn]struct{}
 	// memberCounts has the session id as its key.
 	memberCounts map[string]int
 	// keeperCount counts the members with request.KeepsVisit.
@@ -212,7 +210,7 @@ func (c *memberConn) applyRequestLocked(next request) {
 			d.removeBlobLocked(e, id)
 		}
 	}
-	c.Epoch, e.needsSync = next.Epoch, e.needsSync || next.NeedsSync
+	c.Epoch = next.Epoch
 	if next.ReleaseSequence > c.sequence {
 		e.applyIntent(c, intentNone)
 	}

@@ -12,6 +12,9 @@ import (
 	"decoysplice/internal/protocol"
 )
 
+// syncedPartSize bounds the unsynced bytes of a blob, so that no sync exceeds the timeout of its writer.
+const syncedPartSize = 16 << 20
+
 // storedBlob is an owner's copy of a blob.
 type storedBlob struct {
 	size int64
@@ -114,17 +117,14 @@ func (d *Directory) receiveBlob(caller *call, request callRequest) error {
 	if err != nil {
 		return err
 	}
-	defer func() { go func() { _, _ = file.Sync(), file.Close() }() }() // The other holder covers a failure.
+	defer file.Close()
 	var reply blobReply
 	for {
 		chunk, err := caller.readChunk()
 		switch {
 		case err != nil:
 		case len(chunk) == 0:
-			if request.NeedsSync {
-				err = file.Sync()
-			}
-			if err == nil && !updateCopy(func(*entry) { stored.isConfirmed = stored.isConfirmed || !reply.IsFull }) {
+			if err = file.Sync(); err == nil && !updateCopy(func(*entry) { stored.isConfirmed = stored.isConfirmed || !reply.IsFull }) {
 				reply.Size = 0
 			}
 			if err == nil {
@@ -138,6 +138,9 @@ func (d *Directory) receiveBlob(caller *call, request callRequest) error {
 			}
 			if _, err = file.WriteAt(chunk, reply.Size); err == nil && !updateCopy(func(*entry) { stored.size = max(stored.size, end) }) {
 				return nil
+			}
+			if err == nil && end/syncedPartSize > reply.Size/syncedPartSize {
+				err = file.Sync()
 			}
 			reply.Size = end
 		}

@@ -11,7 +11,7 @@ import (
 
 // identitySuffix names an empty file beside the database. It is created anew at each start, and the database
 // stores its inode, its change time and the boot id. A copy of the directory, an earlier
-// database, or a reboot, which may have dropped unsynced writes, changes one of those.
+// database, or a reboot, which may have restored an earlier disk, changes one of those.
 const identitySuffix = ".identity"
 
 // readIdentity returns "" if the file at path is missing or cannot be identified.

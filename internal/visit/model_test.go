@@ -50,7 +50,7 @@ type visitModel struct {
 	mayBeLost bool
 }
 
-// TestModel has one disk lost at a time, under any number of restarts, pauses and partitions.
+// TestModel has one disk lost at a time, under any number of restarts, losses of power, pauses and partitions.
 func TestModel(t *testing.T) {
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.DiscardHandler))
@@ -128,7 +128,9 @@ func (v *visitModel) injectFaults() {
 		v.sleepUpTo(600 * time.Millisecond)
 		owners := v.listOwners()
 		name := slices.Sorted(maps.Keys(owners))[v.drawInt(len(owners))]
-		switch kind := v.drawInt(24); {
+		switch kind := v.drawInt(27); {
+		case kind >= 24:
+			v.cutPower(slices.DeleteFunc(slices.Sorted(maps.Keys(owners)), func(other string) bool { return other == name && kind == 24 }))
 		case kind < 8:
 			for index := range v.proxies {
 				v.setLink(linkName{index, name}, linkState(v.drawInt(3)))
@@ -162,6 +164,21 @@ func (v *visitModel) injectFaults() {
 	v.healNetwork()
 }
 
+// cutPower restarts the owners with what they have synced.
+func (v *visitModel) cutPower(names []string) {
+	for _, name := range names {
+		v.stopOwner(name)
+	}
+	loaded := v.listOwners()
+	for _, name := range names {
+		loaded[name] = loadSyncedState(loaded[name])
+	}
+	for _, name := range names {
+		v.sleepUpTo(200 * time.Millisecond)
+		v.startOwner(name, loaded[name])
+	}
+}
+
 // changeMajority moves the connections to owners that have missed their writes, and one that has forgotten them.
 func (v *visitModel) changeMajority(name string) {
 	others := slices.DeleteFunc(slices.Sorted(maps.Keys(v.listOwners())), func(other string) bool { return other == name })
@@ -193,7 +210,7 @@ func (v *visitModel) changeInventory(name string) {
 }
 
 func damageBlobs(d *Directory) {
-	for _, stored := range d.disk.(*memoryDisk).files.Range {
+	for _, stored := range getBlobFiles(d).Range {
 		file := stored.(*memoryFile)
 		if file.mutex.Lock(); len(file.data) > 0 {
 			file.data[len(file.data)/2] ^= 1

@@ -101,7 +101,7 @@ func (c *modelCluster) setInventory(next Owners) {
 		c.inventory = next
 		for _, name := range slices.Concat(next.Agents, next.ListWitnesses()) {
 			if c.owners[name] == nil {
-				c.owners[name] = NewDirectory(returnTTL)
+				c.owners[name] = c.attachDisk(NewDirectory(returnTTL))
 			}
 		}
 	})
@@ -133,6 +133,7 @@ func (c *modelCluster) setLink(name linkName, state linkState) {
 func (c *modelCluster) breakConnsLocked(isBroken func(*modelConn) bool) {
 	for conn := range c.conns {
 		if isBroken(conn) {
+			conn.isBroken = true
 			conn.owner.Close()
 		}
 	}
@@ -148,6 +149,9 @@ func (c *modelCluster) stopOwner(name string) {
 
 func (c *modelCluster) startOwner(name string, next *Directory) {
 	c.stopOwner(name)
+	if next.store == nil {
+		c.attachDisk(next)
+	}
 	c.update(func() { c.owners[name], c.stopped[name] = next, false })
 }
 
@@ -157,30 +161,6 @@ func (c *modelCluster) healNetwork() {
 			c.setLink(linkName{index, name}, linkUp)
 		}
 	}
-}
-
-// copyDisk returns the directory that a process would load from a copy of d's files.
-func copyDisk(d *Directory, phase recoveryPhase) *Directory {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	loaded := NewDirectory(d.returnTTL)
-	loaded.mutex.Lock()
-	defer loaded.mutex.Unlock()
-	if loaded.recovery.Phase = recoveryOutdated; d.recovery.isComplete() || d.recovery.Phase == recoveryIntact {
-		loaded.recovery.Phase = phase
-	}
-	for key, e := range d.entries {
-		loaded.loadEntryLocked(storedEntry{Key: key, Record: e.record, Promise: e.promise, ExpiryTime: time.Now().Add(d.returnTTL), DepartureTime: time.Now()})
-		for id, stored := range e.blobs {
-			if file, found := d.disk.(*memoryDisk).files.Load(blobName{key, id}); found {
-				data, _ := io.ReadAll(io.NewSectionReader(file.(*memoryFile), 0, stored.size)) // Memory does not fail.
-				loaded.disk.(*memoryDisk).files.Store(blobName{key, id}, &memoryFile{data: data})
-				loaded.entries[key].addBlob(id, &storedBlob{size: int64(len(data)), isConfirmed: true})
-			}
-		}
-		loaded.usage.updateEntry(loaded.entries[key])
-	}
-	return loaded
 }
 
 // transmit returns after the link's latency and pause, or false once canceled is closed.
@@ -215,6 +195,8 @@ type modelConn struct {
 	outputs chan protocol.Message
 	closed  chan struct{}
 	close   func()
+	// The cluster's mutex guards isBroken.
+	isBroken bool
 }
 
 func (c *modelCluster) dial(ctx context.Context, link linkName, binding protocol.Binding) (protocol.Conn, error) {
@@ -261,6 +243,11 @@ func (c *modelConn) deliverOutputs() {
 	defer close(c.outputs)
 	for {
 		message, err := c.owner.Read()
+		c.cluster.update(func() {
+			if c.isBroken { // The owner may have stopped during a sync.
+				err = net.ErrClosed
+			}
+		})
 		if !c.cluster.transmit(c.link, c.closed) || err != nil {
 			return
 		}

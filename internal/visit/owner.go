@@ -137,7 +137,7 @@ func (o *ownerLink) refreshView() {
 func (o *ownerLink) buildRequest() request {
 	m := o.member
 	next := request{
-		Sequence: o.sequence, ReleaseSequence: o.releaseSequence, Intent: o.intent, Epoch: m.session.Epoch, NeedsSync: len(m.owners) == 1,
+		Sequence: o.sequence, ReleaseSequence: o.releaseSequence, Intent: o.intent, Epoch: m.session.Epoch,
 		KeepsVisit: m.keepsVisit && (m.record.hasState() || m.appends.isRunning), Promise: m.proposal.ballot, Record: m.record, Guess: o.guess, FreedBlobs: o.freedBlobs,
 	}
 	hasOlderState := o.view != nil && o.view.Record.hasState()

@@ -139,6 +139,7 @@ func (d *Directory) fetchEntries(keys []Key) (fetched []repairedEntry) {
 }
 
 // mergeEntries takes a record even below the owner's promise. Members do not count that as an acceptance.
+// It returns after a sync, since the repair may then end.
 func (d *Directory) mergeEntries(merged []repairedEntry) {
 	for _, other := range merged {
 		d.updateEntry(other.Key, func(e *entry) {
@@ -158,6 +159,13 @@ func (d *Directory) mergeEntries(merged []repairedEntry) {
 			e.signalMembers()
 		})
 	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	var stored []storedEntry
+	for _, other := range merged {
+		stored = append(stored, d.buildStoredEntryLocked(other.Key))
+	}
+	d.logEntriesLocked(stored...)
 }
 
 func (d *Directory) finishRepair(result repairResult) {

@@ -19,7 +19,7 @@ import (
 
 const (
 	storeFileName = "visits.db"
-	// saveInterval spaces the syncs of a store, which may share its disk with the capture log.
+	// saveInterval spaces the transactions of a store, which may share its disk with the capture log.
 	saveInterval = 200 * time.Millisecond
 	// saveRetryInterval follows an error.
 	saveRetryInterval = 5 * time.Second
@@ -38,8 +38,8 @@ var (
 
 var errDamagedEntry = errors.New("a record does not decode")
 
-// store lets a Directory outlive its process. A reply waits for a sync only if
-// no other owner has the change. The directory's mutex guards changedKeys.
+// store lets a Directory outlive its process and a loss of power.
+// The directory's mutex guards changedKeys.
 type store struct {
 	database    *bbolt.DB
 	log         changeLog
@@ -117,7 +117,7 @@ func (d *Directory) loadStore(path string) error {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.store = &store{database: database, log: changeLog{syncFile: (*os.File).Sync}, changedKeys: map[Key]struct{}{}, changed: make(signal, 1)}
+	d.store = &store{database: database, changedKeys: map[Key]struct{}{}, changed: make(signal, 1)}
 	var isIntact, isDamaged bool
 	err = d.store.updateDatabase(func(transaction *bbolt.Tx) (err error) {
 		if err := checkStoreVersion(transaction); err != nil {
@@ -206,13 +206,20 @@ func (d *Directory) logRecordLocked(e *entry) {
 		return
 	}
 	stored := storedEntry{Key: e.key, Record: e.record, Promise: e.promise, ExpiryTime: time.Now().Add(d.returnTTL), DepartureTime: time.Now()}
-	needsSync := e.needsSync
+	d.logEntriesLocked(stored)
+	e.loggedBallot, e.loggedPromise = getHigherBallot(e.loggedBallot, stored.Record.Ballot), getHigherBallot(e.loggedPromise, stored.Promise)
+}
+
+// logEntriesLocked releases the mutex until entries are synced.
+func (d *Directory) logEntriesLocked(entries ...storedEntry) {
+	if d.store == nil {
+		return
+	}
 	d.mutex.Unlock()
-	if d.store.log.appendEntry(stored, needsSync) != nil { // saveChanges reports a disk that fails.
+	defer d.mutex.Lock()
+	if d.store.log.appendEntries(entries...) != nil { // saveChanges reports a disk that fails.
 		_ = os.Remove(d.store.database.Path() + identitySuffix) // An earlier failure may have removed it.
 	}
-	d.mutex.Lock()
-	e.loggedBallot, e.loggedPromise = getHigherBallot(e.loggedBallot, stored.Record.Ballot), getHigherBallot(e.loggedPromise, stored.Promise)
 }
 
 // markChanged accepts a nil store.
@@ -274,25 +281,29 @@ func (d *Directory) markKeptVisits() {
 	}
 }
 
-// takeChanges returns an entry without a promise for each visit that has ended.
 func (d *Directory) takeChanges() (changes []storedEntry) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for key := range d.store.changedKeys {
-		stored := storedEntry{Key: key}
-		switch e := d.entries[key]; {
-		case e == nil:
-		case e.expiry != nil:
-			stored.Record, stored.Promise, stored.ExpiryTime = e.record, e.promise, d.getExpiryTimeLocked(e)
-			stored.DepartureTime = e.departureTime
-		default:
-			stored.Record, stored.Promise, stored.ExpiryTime = e.record, e.promise, time.Now().Add(renewalInterval+d.returnTTL)
-			stored.DepartureTime = time.Now().Add(renewalInterval)
-		}
-		changes = append(changes, stored)
+		changes = append(changes, d.buildStoredEntryLocked(key))
 	}
 	clear(d.store.changedKeys)
 	return changes
+}
+
+// buildStoredEntryLocked returns an entry without a promise for a visit that has ended.
+func (d *Directory) buildStoredEntryLocked(key Key) storedEntry {
+	stored := storedEntry{Key: key}
+	switch e := d.entries[key]; {
+	case e == nil:
+	case e.expiry != nil:
+		stored.Record, stored.Promise, stored.ExpiryTime = e.record, e.promise, d.getExpiryTimeLocked(e)
+		stored.DepartureTime = e.departureTime
+	default:
+		stored.Record, stored.Promise, stored.ExpiryTime = e.record, e.promise, time.Now().Add(renewalInterval+d.returnTTL)
+		stored.DepartureTime = time.Now().Add(renewalInterval)
+	}
+	return stored
 }
 
 func (d *Directory) restoreChanges(changes []storedEntry) {

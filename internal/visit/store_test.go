@@ -12,27 +12,46 @@ import (
 	"decoysplice/internal/base/testenv"
 )
 
-func TestConfirmedChangeSurvivesAPowerLossOfTheOnlyOwner(t *testing.T) {
-	path, syncedPath := t.TempDir(), t.TempDir()
-	for _, suffix := range []string{".0", ".1"} { // An earlier loss has left incomplete entries.
-		testenv.RequireNoError(t, os.WriteFile(filepath.Join(path, storeFileName+suffix), []byte(`{"key":`), 0o600))
+// copiedFile copies its content to directory at each sync.
+type copiedFile struct {
+	*os.File
+	directory string
+}
+
+func (f copiedFile) Sync() error {
+	content, err := os.ReadFile(f.Name())
+	if err != nil {
+		return err
 	}
-	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(1)
-		defer c.directories["agent-0"].OpenStore(path)()
-		c.directories["agent-0"].store.log.syncFile = func(file *os.File) error {
-			content, err := os.ReadFile(file.Name())
-			if err != nil {
-				return err
+	return os.WriteFile(filepath.Join(f.directory, filepath.Base(f.Name())), content, 0o600)
+}
+
+func TestConfirmedChangeSurvivesAPowerLossOfAllOwners(t *testing.T) {
+	for _, ownerCount := range []int{1, 3} {
+		synctest.Test(t, func(t *testing.T) {
+			c, syncedPaths := newTestCluster(ownerCount), map[string]string{}
+			for name, d := range c.directories {
+				path := t.TempDir()
+				for _, suffix := range []string{".0", ".1"} { // An earlier loss has left incomplete entries.
+					testenv.RequireNoError(t, os.WriteFile(filepath.Join(path, storeFileName+suffix), []byte(`{"key":`), 0o600))
+				}
+				defer d.OpenStore(path)()
+				syncedPaths[name] = t.TempDir()
+				d.store.log.mutex.Lock()
+				for index, file := range d.store.log.files {
+					d.store.log.files[index] = copiedFile{file.(*os.File), syncedPaths[name]}
+				}
+				d.store.log.mutex.Unlock()
 			}
-			return os.WriteFile(filepath.Join(syncedPath, filepath.Base(file.Name())), content, 0o600)
-		}
-		c.publishSlot(1)
-		restarted := NewDirectory(returnTTL)
-		defer restarted.OpenStore(syncedPath)()
-		c.replaceAgent("agent-0", restarted)
-		c.expectSlot(t, 1, testSlot)
-	})
+			c.publishSlot(1)
+			for name, path := range syncedPaths {
+				restarted := NewDirectory(returnTTL)
+				defer restarted.OpenStore(path)()
+				c.replaceAgent(name, restarted)
+			}
+			c.expectSlot(t, 1, testSlot)
+		})
+	}
 }
 
 func TestDamagedStoreIsReplaced(t *testing.T) {

@@ -205,8 +205,6 @@ type request struct {
 	Epoch           uint32 `json:"epoch,omitempty"`
 	// KeepsVisit suspends the expiry of the visit.
 	KeepsVisit bool `json:"keeps_visit,omitempty"`
-	// NeedsSync is set if the visit has no other owner.
-	NeedsSync bool `json:"needs_sync,omitempty"`
 	// Promise asks the owner to accept no lower ballot.
 	Promise ballot `json:"promise,omitzero"`
 	Record  Record `json:"record,omitzero"`
