@@ -49,7 +49,9 @@ It omits idle time, like any replay, so a key that has expired unread returns in
 An independent tester (a model) lost files in three ways: by a second login, by a proxy's crash, and by a delta that failed. The simulator had checked what a leg was sent, not what it had applied.
 A state check now follows those deltas, also where its verdict cannot count.
 
-**A background job** is in no delta, so the next login missed it, as the same tester found. Its session is now handed off at the close. Without a free slot, the job stays invisible.
+**A background job** is in no delta, so the next login missed it, as the same tester found. Its session is now handed off at the close. Without a free slot the job stayed invisible, which 8d213c5 had not done.
+The emulator now describes each surviving job in a delta at the hang-up. Later emulators list it, and a slot starts it with its PID and ends it at its original time. `kill` needs a slot, since no
+delta ends a job. Keeping the closed session until a slot is free was rejected: a login before that would miss the job, and its replay would then diverge.
 
 **Commands that outlive their connection** used to run in a slot. The emulator now finishes them, for up to 10 minutes, after the socket has closed.
 A command that the emulator refuses does not run at all if its client resets the connection before the handoff.

@@ -35,7 +35,7 @@ const (
 // IsClosed reports whether the conversation is over. Effects.Finish follows the primary's last delta.
 func (m *Machine) IsClosed() bool { return m.closeReason != "" }
 
-// jobTrigger hands off a session that leaves a background job, which no delta describes.
+// jobTrigger hands off a session that leaves a background job. A delta would lack its directory and environment.
 var jobTrigger = &rules.Trigger{Rule: "background job", HoldTimeout: rules.DefaultHoldTimeout}
 
 // requestClose is beginClose after an attempt to move running jobs to a slot, where later connections see them.

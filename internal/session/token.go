@@ -168,7 +168,7 @@ func (m *Machine) advanceReunion() {
 
 func (m *Machine) awaitsHandoff() bool {
 	isLateTargetOpen := m.handoff.phase == phaseLate && m.legs.findOpenTarget() != nil && !m.visit.status.IsSplit
-	return m.closeReason == "" && (m.handoff.phase.isHolding() || isLateTargetOpen && m.now < m.visit.token.deadline)
+	return m.closeReason == "" && (m.handoff.phase.isHolding() || m.requestedClose != "" || isLateTargetOpen && m.now < m.visit.token.deadline)
 }
 
 // drainDeltas reports whether the log has all that the primary's inputs have caused so far.

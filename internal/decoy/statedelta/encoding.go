@@ -87,7 +87,7 @@ func (c *codec) codeOwnership(a *Attributes) {
 
 func (c *codec) codeOperation(o *Operation) {
 	codeInteger(c, &o.Kind, math.MaxUint8)
-	if o.Kind != AddAccount && o.Kind != AddLogin && o.Kind != ReportDirectory {
+	if o.Kind != AddAccount && o.Kind != AddLogin && o.Kind != ReportDirectory && o.Kind != AddJob {
 		c.codePath(&o.Path)
 	}
 	switch o.Kind {
@@ -124,6 +124,11 @@ func (c *codec) codeOperation(o *Operation) {
 		c.codeUser(&o.User)
 		codeInteger(c, &o.UID, math.MaxInt32)
 		c.codeTime(&o.StartTime)
+	case AddJob:
+		codeBytes(c, &o.Data, PathSizeLimit)
+		codeInteger(c, &o.UID, math.MaxInt32)
+		codeInteger(c, &o.PID, math.MaxInt32)
+		fallthrough
 	case AddLogin:
 		c.codeUser(&o.User)
 		c.codeTime(&o.StartTime)

@@ -1,10 +1,11 @@
 // Package statedelta is the format of protocol.Delta for SSH: the changes of a
-// machine's files, accounts and login records, with concrete bytes and times.
+// machine's files, accounts, login records and jobs, with concrete bytes and times.
 // Deltas come from untrusted decoys, so only a decoy may decode one.
 package statedelta
 
 import (
 	"hash/crc32"
+	"strings"
 	"time"
 )
 
@@ -55,6 +56,9 @@ const (
 	// ReportDirectory gives Path as the working directory of the shell on Channel, or is empty if
 	// that cannot be compared. It matters only in an expected delta, and only while that channel is open.
 	ReportDirectory
+	// AddJob describes a sleep that has outlived its connection. User, with UID, runs it as process PID from
+	// StartTime to EndTime. Data has its arguments, separated by spaces.
+	AddJob
 )
 
 // Comparison says how a follower compares the content of a file.
@@ -94,8 +98,11 @@ type Operation struct {
 
 	User               string
 	StartTime, EndTime time.Time
-	Channel            uint32
+	Channel, PID       uint32
 }
+
+// ListArguments returns those of an AddJob, from the name of the program on.
+func (o Operation) ListArguments() []string { return strings.Fields(string(o.Data)) }
 
 // UpdateChecksum extends checksum, which is 0 for an empty file, with data. It is hash/crc32's IEEE.
 func UpdateChecksum(checksum uint32, data []byte) uint32 {

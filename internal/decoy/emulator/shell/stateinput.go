@@ -108,4 +108,5 @@ func (s *session) hangUp() {
 			c.end()
 		}
 	}
+	s.system.RecordJobs()
 }

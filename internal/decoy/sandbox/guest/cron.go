@@ -87,16 +87,20 @@ func (c *cronState) startDaemon(runsRebootJobs bool) error {
 
 // startSystemScript starts a script that belongs to no session.
 func startSystemScript(script string, arguments ...string) (pid int, err error) {
+	return startWithoutStreams(control.Shell, append([]string{"bash", "-c", script, "bash"}, arguments...), &syscall.SysProcAttr{Setsid: true})
+}
+
+func startWithoutStreams(path string, arguments []string, attributes *syscall.SysProcAttr) (pid int, err error) {
 	// The guest's own stdin is its control socket, which no program may inherit.
 	null, err := unix.Open("/dev/null", unix.O_RDWR|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0, err
 	}
 	defer unix.Close(null)
-	return forkExec(control.Shell, append([]string{"bash", "-c", script, "bash"}, arguments...), &syscall.ProcAttr{
+	return forkExec(path, arguments, &syscall.ProcAttr{
 		Dir:   "/",
 		Files: slices.Repeat([]uintptr{uintptr(null)}, 3),
 		Env:   []string{"PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"},
-		Sys:   &syscall.SysProcAttr{Setsid: true},
+		Sys:   attributes,
 	})
 }

@@ -91,6 +91,9 @@ func (g *guest) applyOperation(o statedelta.Operation, host string, checker *fil
 		logout := control.LoginRecord{Type: control.RecordLogout, PID: login.PID, Line: login.Line, Time: int(o.EndTime.Unix())}
 		_ = appendUntrusted("/var/log/wtmp", append(login.Encode(), logout.Encode()...)) // sshd ignores a failure too
 		return nil
+	case statedelta.AddJob:
+		_ = g.resumeJob(o) // The visit may have removed the program, and its files matter more.
+		return nil
 	default:
 		return g.deltas.tree.ApplyOperation(o)
 	}

@@ -28,7 +28,7 @@ func forkExec(path string, arguments []string, attributes *syscall.ProcAttr) (in
 type systemCall [4]uintptr
 
 // forkExecWithCopy copies the address space, which package syscall does only for
-// a new user namespace. It supports the attributes that startProcess sets. A child
+// a new user namespace. It supports the attributes that this package sets. A child
 // that cannot apply them exits with startFailureStatus.
 func forkExecWithCopy(path string, arguments []string, attributes *syscall.ProcAttr) (int, error) {
 	paths, pathErr := syscall.SlicePtrFromStrings([]string{path, attributes.Dir})
@@ -56,6 +56,9 @@ func forkExecWithCopy(path string, arguments []string, attributes *syscall.ProcA
 	}
 	if attributes.Sys.Setsid {
 		calls = append(calls, systemCall{unix.SYS_SETSID})
+	}
+	if attributes.Sys.Setpgid {
+		calls = append(calls, systemCall{unix.SYS_SETPGID})
 	}
 	if attributes.Sys.Setctty {
 		calls = append(calls, systemCall{unix.SYS_IOCTL, 0, unix.TIOCSCTTY})

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -33,6 +34,14 @@ func (g *guest) ensureAccount(name string) (control.Account, error) {
 		err = os.Lchown(account.Home, account.UID, account.GID)
 	}
 	return account, err
+}
+
+// buildCredential returns nil if the sandbox has only one id.
+func (g *guest) buildCredential(account control.Account) *syscall.Credential {
+	if g.singleID {
+		return nil
+	}
+	return &syscall.Credential{Uid: uint32(account.UID), Gid: uint32(account.GID), Groups: listGroupIDs(account)}
 }
 
 // listGroupIDs returns the groups of a login. Those of root grant nothing, so they are not read.

@@ -78,14 +78,11 @@ func (g *guest) startProcess(request *control.Start, stdio []int) {
 		Dir:   account.Home,
 		Env:   request.Environment,
 		Files: []uintptr{uintptr(stdio[0]), uintptr(stdio[1]), uintptr(stdio[2])},
-		Sys:   &syscall.SysProcAttr{Setsid: !request.SharesSession, Setctty: hasTerminal},
+		Sys:   &syscall.SysProcAttr{Setsid: !request.SharesSession, Setctty: hasTerminal, Credential: g.buildCredential(account)},
 	}
 	var home unix.Stat_t
 	if unix.Stat(account.Home, &home) != nil || home.Mode&unix.S_IFMT != unix.S_IFDIR {
 		attributes.Dir = "/"
-	}
-	if !g.singleID {
-		attributes.Sys.Credential = &syscall.Credential{Uid: uint32(account.UID), Gid: uint32(account.GID), Groups: listGroupIDs(account)}
 	}
 	g.kernel.raiseLastPID(request.LastPID)
 	pid, err := forkExec(cmp.Or(request.Path, control.Shell), request.Arguments, attributes)

@@ -103,6 +103,12 @@ func (b *Builder) Add(o statedelta.Operation) (size int) {
 		b.addLine(&b.checks, "expect_removal %s", path)
 	case statedelta.SetAttributes:
 		b.addAttributes(path, o.Attributes)
+	case statedelta.AddJob:
+		var arguments []string
+		for _, argument := range o.ListArguments() {
+			arguments = append(arguments, quotePath(argument))
+		}
+		b.addLine(&b.commands, "[ $(date +%%s) -ge %d ] || (nohup %s </dev/null >/dev/null 2>&1 &)", o.EndTime.Unix(), strings.Join(arguments, " "))
 	}
 	return b.size
 }

@@ -144,6 +144,7 @@ func (s *interpreter) signalProcess(target text.Text, signal string) (status int
 	case signal != "":
 		// bash reports the death of a job at a moment that depends on scheduling.
 		s.RequireSupport(table[index].Name == "sleep" && table[index].Terminal == "?" && signal == "TERM")
+		s.RequireSupport(!s.IsForeignJob(int(pid))) // No delta describes its end.
 		for _, p := range s.ListProcesses() {
 			if p.PID == int(pid) && (signal == "KILL" || p.Parent != nil || p.Terminal == nil) {
 				p.Kill(signal)

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"fmt"
+	"slices"
 
 	"decoysplice/internal/decoy/hostmodel"
 	"decoysplice/internal/decoy/statedelta"
@@ -51,6 +52,9 @@ func (s *System) ApplyOperations(operations []statedelta.Operation) (err error) 
 			case statedelta.AddLogin:
 				source := s.Binding.Source.Addr().Unmap().String()
 				s.pastLogins = append(s.pastLogins, hostmodel.PastLogin{User: o.User, Source: source, StartTime: o.StartTime, EndTime: o.EndTime})
+			case statedelta.AddJob:
+				o.Data = slices.Clone(o.Data)
+				s.foreignJobs, s.lastPID = append(s.foreignJobs, o), max(s.lastPID, int(o.PID))
 			case statedelta.ReportDirectory:
 			default:
 				if err = s.FileSystem.Apply(o); err != nil {

@@ -63,6 +63,8 @@ type Process struct {
 	yield           func(struct{}) bool
 	// isInShortSleep is true during a sleep that delays a reply within sleepTimeLimit.
 	isInShortSleep bool
+	// sleepEndTime is that of the latest sleep.
+	sleepEndTime time.Time
 }
 
 // RaiseLastPID makes later PIDs exceed pid.
@@ -183,6 +185,7 @@ func (p *Process) Sleep(duration time.Duration) {
 	}
 	endTime, timer := getTime().Add(duration), time.AfterFunc(duration, p.wake)
 	defer timer.Stop()
+	p.sleepEndTime = endTime
 	// The end of a Run sends and commits the output, so the host's load must not decide whether a sleep spans one.
 	startRunCount := p.runCount
 	p.WaitUntil(func() bool {

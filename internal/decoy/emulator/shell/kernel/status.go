@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -36,6 +37,10 @@ func (p *Process) ListProcessStatuses() []ProcessStatus {
 	}
 	for _, process := range p.processes {
 		statuses = append(statuses, process.getStatus(serverPID, process == p))
+	}
+	if jobs := p.listForeignJobs(); len(jobs) > 0 {
+		statuses = append(statuses, jobs...)
+		slices.SortStableFunc(statuses, func(a, b ProcessStatus) int { return a.PID - b.PID })
 	}
 	return statuses
 }

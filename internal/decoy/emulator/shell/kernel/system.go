@@ -17,6 +17,7 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/vfs"
 	"decoysplice/internal/decoy/emulator/undo"
 	"decoysplice/internal/decoy/hostmodel"
+	"decoysplice/internal/decoy/statedelta"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 )
@@ -52,6 +53,8 @@ type System struct {
 	// addedAccounts and pastLogins are those of the visit's logins.
 	addedAccounts []profile.Account
 	pastLogins    []hostmodel.PastLogin
+	// foreignJobs has the statedelta.AddJob of other connections.
+	foreignJobs []statedelta.Operation
 
 	// wake makes the owner call Run. It is called from a timer's goroutine.
 	wake              func()
