@@ -35,7 +35,7 @@ func TestClosedSessionIsNotResumed(t *testing.T) {
 	sendFINs(t, clients)
 	requireFINs(t, clients)
 	testenv.RequireNoError(t, c.Kill("proxy-1"))
-	c.waitForLogLine("proxy-2", "taken_count=")
+	c.waitForLogLine("proxy-2", takeoverMessage)
 	if c.countLogLines("proxy-2", "taken_count=2 ") == 0 {
 		t.Fatal("expected a takeover of exactly the 2 open sessions")
 	}
@@ -68,7 +68,7 @@ func (c *cluster) stopFirstProxyWithoutLog() {
 	owner := c.nodes[slices.IndexFunc(c.nodes, func(node lab.Node) bool { return node.Name == "proxy-1" })]
 	testenv.RequireNoError(c.t, syscall.Kill(owner.PID, syscall.SIGTERM))
 	c.waitForExit(owner.Name)
-	c.waitForLogLine("switch-1", "taken_count=")
+	c.waitForLogLine("switch-1", `resetting the flows of a lost proxy" node=switch-1 proxy=proxy-1`)
 }
 
 func TestStoppingProxyWithoutTheLogRemovesItsCheckpoints(t *testing.T) {
@@ -78,7 +78,7 @@ func TestStoppingProxyWithoutTheLogRemovesItsCheckpoints(t *testing.T) {
 	c.waitForQuietCheckpoints(len(clients))
 	c.stopFirstProxyWithoutLog()
 	requireFINs(t, clients)
-	if c.countLogLines("proxy-2", "taken_count=") > 0 {
+	if c.countLogLines("proxy-2", takeoverMessage) > 0 {
 		t.Fatal("proxy-2 ran a takeover, expected no checkpoint of a closed session")
 	}
 }

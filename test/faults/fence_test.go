@@ -59,7 +59,7 @@ func TestLostMachineIsTakenOverWhileASwitchIsStopped(t *testing.T) {
 	testenv.RequireNoError(t, c.Kill("switch-2"))
 	stopped, _ := c.deployment.FindNode("switch-2")
 	heal := c.dropPackets("proxy-1", "iifname eth0 ip saddr != "+stopped.Address.Addr().String())
-	c.waitForLogLine("proxy-2", "took over the sessions of a lost proxy")
+	c.waitForLogLine("proxy-2", takeoverMessage)
 	requireReplies(t, clients)
 
 	// The former owner gets these commands through the kernel of the stopped switch, and can reach the log again.
@@ -122,8 +122,8 @@ func TestProxyThatResumesDuringATakeoverForwardsNoInput(t *testing.T) {
 	testenv.RequireNoError(t, c.Resume("proxy-1"))
 	time.Sleep(time.Second) // In this time, a faulty proxy would forward the input.
 	failpoints.Clear("after-restore")
-	c.waitForLogLine("proxy-2", "taken_count=")
-	if c.countLogLines("proxy-2", "taken_count=2") == 0 {
+	c.waitForLogLine("proxy-2", takeoverMessage)
+	if c.countLogLines("proxy-2", "taken_count=2 ") == 0 {
 		t.Fatal("a checkpoint was outdated after the other switch had granted its claim")
 	}
 	runConcurrently(t, len(clients), func(index int) error { return clients[index].readReply(recipient) })

@@ -124,13 +124,17 @@ func TestPartialPartitionLeavesOneOwner(t *testing.T) {
 	testenv.RequireNoError(t, c.Kill("switch-2"))
 	c.cutPathFromFirstProxy("proxy-2")
 	c.cutPathFromFirstProxy("switch-1")
-	c.waitForLogLine("proxy-2", "took over the sessions of a lost proxy")
+	c.waitForLogLine("proxy-2", takeoverMessage)
 	if movedCount := c.readProxyGauge("proxy-2", "sessions_active"); movedCount > 0 {
 		t.Errorf("%d sessions run on the backup too", movedCount)
 	}
 	keepBusy(t, clients, 0)()
 	c.checkHistories(clients...)
 }
+
+// takeoverMessage is logged only by a takeover. Its attributes are also in the report of a loss,
+// which a proxy gets at its start if a switch has probed it earlier.
+const takeoverMessage = "took over the sessions of a lost proxy"
 
 func (c *cluster) waitForLogLine(nodeName, text string) {
 	testenv.WaitUntil(c.t, fmt.Sprintf("%s logs %q", nodeName, text), func() bool { return c.countLogLines(nodeName, text) > 0 })
