@@ -46,8 +46,8 @@ type ownership struct {
 	injections sync.RWMutex
 	// executedEnd is the machine's after its last step.
 	executedEnd int64
-	// hasNewEpoch tells the replicator that epoch or executedEnd has changed without a record. It needs no mutex.
-	hasNewEpoch atomic.Bool
+	// These tell the replicator that epoch or executedEnd has changed without a record. They need no mutex.
+	hasNewEpoch, hasNewExecutedEnd atomic.Bool
 }
 
 // checkpoint is all that another proxy needs, besides the transcript, to

@@ -176,7 +176,7 @@ func (r *relay) stepLocked(report func(now time.Duration)) {
 	}
 	if executedEnd := r.machine.GetExecutedEnd(); executedEnd != r.owner.executedEnd {
 		r.owner.executedEnd = executedEnd
-		r.owner.hasNewEpoch.Store(true)
+		r.owner.hasNewExecutedEnd.Store(true)
 	}
 	r.advanceVisitLocked()
 	r.closeIfDrainedLocked()

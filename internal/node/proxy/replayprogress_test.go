@@ -11,7 +11,7 @@ func TestProgressOfAReplayOutdatesTheCheckpoint(t *testing.T) {
 	a := p.startSession()
 	isOutdated := func() (result bool) {
 		for _, value := range p.relays.Range {
-			result = value.(*relay).owner.hasNewEpoch.Load()
+			result = value.(*relay).owner.hasNewExecutedEnd.Load()
 		}
 		return result
 	}

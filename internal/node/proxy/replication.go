@@ -183,7 +183,7 @@ func (p *replicator) sweepSessions() (batch replicaBatch) {
 			replicated.hasCheckpoint = false
 		}
 		update := replicaUpdate{startsOver: position.IsClosed}
-		if !replicated.hasCheckpoint && position.IsDurable && !position.IsClosed && allowedCount > 0 && batchSize < sweepSizeLimit && replicated.limiter.TokensAt(now) >= 1 {
+		if replicated.isCheckpointDue(now) && position.IsDurable && !position.IsClosed && allowedCount > 0 && batchSize < sweepSizeLimit {
 			update = replicated.relay.tryCheckpoint(replicated, p.backupName, now)
 		}
 		hasData := update.checkpoint != nil || update.entries != nil
@@ -206,6 +206,15 @@ func (p *replicator) sweepSessions() (batch replicaBatch) {
 	}
 	p.sessions = slices.DeleteFunc(p.sessions, func(replicated replicatedSession) bool { return replicated.relay == nil })
 	return batch
+}
+
+// isCheckpointDue leaves half of the limiter's burst to sessions without a checkpoint.
+// A follower's progress does not invalidate one, so that stays until it is replaced.
+func (s *replicatedSession) isCheckpointDue(now time.Time) bool {
+	if s.hasCheckpoint {
+		return s.relay.owner.hasNewExecutedEnd.Load() && s.limiter.TokensAt(now) >= sessionCheckpointRate/2
+	}
+	return s.limiter.TokensAt(now) >= 1
 }
 
 // tryCheckpoint returns an update without a checkpoint unless the session is at rest.
@@ -251,6 +260,7 @@ func (r *relay) tryCheckpoint(replicated *replicatedSession, backupName string, 
 	}
 	complete.startsOver, replicated.copiedSize = copiedSize < replicated.copiedSize, copiedSize
 	r.socket.checkpointSequence, r.socket.checkpointBackup = replicated.lastSequence, backupName
+	r.owner.hasNewExecutedEnd.Store(false)
 	return complete
 }
 
