@@ -25,16 +25,6 @@ const (
 	kvmBootTimeout = 15 * time.Second
 )
 
-// accelerator holds the values of QEMU's options -accel and -cpu, and a prefix for -append.
-type accelerator struct{ name, cpuModel, kernelArguments string }
-
-var (
-	kvmAccelerator = accelerator{name: "kvm", cpuModel: "host"}
-	// With this model the kernel needs no page table isolation, which is slow to emulate.
-	// With random addresses, QEMU would translate each library again for each process.
-	softwareAccelerator = accelerator{name: "tcg", cpuModel: "qemu64,+ssse3,+sse4.1,+sse4.2,+popcnt", kernelArguments: "norandmaps mitigations=off init_on_alloc=0 "}
-)
-
 // qemuMachine boots the bundled guest once and saves its memory before any session.
 // Each reset replaces the QEMU process by one that loads this snapshot. The disk
 // is read-only, so there is no other state.
@@ -145,7 +135,7 @@ func (m *qemuMachine) bootKernel(ctx context.Context, initrd *os.File) (*qemuPro
 		return process, err
 	}
 	slog.Warn("KVM does not work, so the guest is emulated in software", "host", m.host.Name, "error", err)
-	m.accelerator = softwareAccelerator
+	m.accelerator = findSoftwareAccelerator(ctx)
 	return m.startKernel(ctx, initrd)
 }
 

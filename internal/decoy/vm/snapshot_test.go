@@ -12,7 +12,7 @@ import (
 // startFirmware returns a connected process whose guest has only the firmware.
 func startFirmware(t *testing.T, command *qemuCommand) *qemuProcess {
 	defer command.closeFiles()
-	command.addArguments("-machine", "pc", "-accel", softwareAccelerator.name, "-m", "16")
+	command.addArguments("-machine", "pc", "-accel", findSoftwareAccelerator(t.Context()).name, "-m", "16")
 	command.addMonitor()
 	process, err := command.start("firmware")
 	testenv.RequireNoError(t, err)

@@ -16,7 +16,7 @@ func TestAgentsUnitPermitsTheStartOfQEMU(t *testing.T) {
 	if os.Getenv(tracedVariable) != "" {
 		command := newQEMUCommand()
 		defer command.closeFiles()
-		command.addArguments("-machine", "pc", "-accel", softwareAccelerator.name, "-S")
+		command.addArguments("-machine", "pc", "-accel", findSoftwareAccelerator(t.Context()).name, "-S")
 		command.addMonitor()
 		process, err := command.start("traced")
 		testenv.RequireNoError(t, err)
