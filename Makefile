@@ -13,17 +13,21 @@ CORE_COUNT := $(shell nproc)
 TEST_JOBS ?= $(shell expr 2 + $(CORE_COUNT) / 16)
 # With -trimpath, tests share their compiled packages with `make build` and with other checkouts.
 GO_TEST := go test -trimpath -timeout 3h
+# Compiles the packages and their tests, without linking.
+COMPILE_TESTS := go list -trimpath -test -export
 UNIT_TEST := $(GO_TEST) -p $(TEST_JOBS) -parallel $(TEST_JOBS)
 # Tests with labs wait in testenv.ReserveCores, which can admit the longest first only if all are waiting.
 LAB_TEST := $(GO_TEST) $(shell test $(CORE_COUNT) -ge 16 && echo -p 16 -parallel 256 || echo -p 2 -parallel $(CORE_COUNT))
 # The outcomes of these tests depend on the shipped hold timeout and vote deadline.
 TIMING_TESTS := WithShippedSettings|TestFullMachineFaults|TestFileTimesSurviveALateReplay|TestConsoleAgreesWithWhatAttackersSaw|TheirProxyAndSlotAreCutOffTogether
 TIMING_JOBS := $(shell expr 1 + $(CORE_COUNT) / 16)
+# The simulator would take every core from the labs.
+LAB_PACKAGES := $(addprefix ./,$(addsuffix ...,$(filter-out test/simulator/,$(wildcard test/*/))))
 # These start first.
 SLOW_PACKAGES := $(addprefix ./internal/,decoy/full protocol/ssh/conformance node/controller decoy/emulator/shell)
 RACE_PACKAGES := $(SLOW_PACKAGES) $(patsubst %,./internal/%/...,analysis base capture cluster containment dataplane decoy link node protocol session visit)
 
-.PHONY: guest build install deb demo test test-requirements test-unit test-lab test-timing test-race lint fuzz clean
+.PHONY: guest build install deb demo test test-requirements test-executables test-simulator test-unit test-lab test-timing test-race lint fuzz clean
 
 guest:
 	go build -trimpath -tags '' -buildvcs=false -ldflags '-s -w' -o $(GUEST) ./internal/decoy/sandbox/standalone
@@ -53,12 +57,22 @@ demo: build
 	@scripts/install-packages lab
 	@scripts/demo
 
-test: test-lab test-unit test-timing
+test: test-simulator test-unit test-lab test-timing
 
 test-requirements: guest
 	scripts/install-packages test
 	go run -trimpath ./cmd/decoysplice image
 	-npm ci --prefix test/e2e/testdata --silent
+
+# Fills the build cache, so that no compiler competes with a test that has timeouts.
+test-executables: guest
+	$(COMPILE_TESTS) ./cmd/... ./internal/... >/dev/null
+	$(COMPILE_TESTS) -tags embedguest $(LAB_PACKAGES) >/dev/null
+	CGO_ENABLED=1 $(COMPILE_TESTS) -race -tags embedguest $(RACE_PACKAGES) >/dev/null
+	go build -trimpath -tags embedguest,failpoints ./cmd/...
+
+test-simulator: guest
+	$(LAB_TEST) ./test/simulator/...
 
 test-unit: test-requirements
 	$(UNIT_TEST) $(SLOW_PACKAGES) ./cmd/... ./internal/...
@@ -66,10 +80,10 @@ test-unit: test-requirements
 # The tag also applies to the executables that these tests build.
 test-lab: test-requirements
 	rm -rf bin/test/logs bin/test/durations.txt
-	$(LAB_TEST) -tags embedguest -skip '$(TIMING_TESTS)' ./test/...
+	$(LAB_TEST) -tags embedguest -skip '$(TIMING_TESTS)' $(LAB_PACKAGES)
 
 # Waits for all other goals, so that the machine is otherwise idle.
-test-timing: test-requirements | $(patsubst test,test-lab test-unit,$(filter-out test-timing,$(MAKECMDGOALS)))
+test-timing: test-requirements | $(patsubst test,test-simulator test-unit test-lab,$(filter-out test-timing,$(MAKECMDGOALS)))
 	$(GO_TEST) -p $(TIMING_JOBS) -parallel $(TIMING_JOBS) -tags embedguest -run '$(TIMING_TESTS)' ./test/checker ./test/e2e
 
 # A test executable with cgo cannot be the first process of a sandbox, so it embeds one.

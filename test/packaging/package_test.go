@@ -23,6 +23,7 @@ func runProgram(t *testing.T, name string, arguments ...string) string {
 func TestPackageHasWorkingExecutableAndRestrictedUnits(t *testing.T) {
 	testenv.RequireRoot(t)
 	testenv.RequireProgram(t, "systemd-analyze")
+	testenv.ReserveCores(t, 4) // for the linker and the compression
 	root, archive := t.TempDir(), filepath.Join(t.TempDir(), "test.deb")
 	runProgram(t, "make", "-C", "../..", "deb", "VERSION=1.2.3", "BIN="+t.TempDir(), "DEB="+archive)
 	runProgram(t, "dpkg-deb", "--raw-extract", archive, root)

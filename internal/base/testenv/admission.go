@@ -21,6 +21,8 @@ const (
 	// minFreeDiskSize keeps a full disk from showing as unrelated failures.
 	minFreeDiskSize       = 2 << 30
 	admissionPollInterval = 20 * time.Millisecond
+	// minIdleShare leaves room for the bursts of the admitted labs, such as their start or a replay.
+	minIdleShare = 0.35
 )
 
 // admissions is the state of this process's tests.
@@ -35,14 +37,15 @@ var admissions = struct {
 // covers later calls of t and of its subtests, so no test waits while it holds one.
 //
 // Tests that -run selects are admitted first, so that nobody waits for a whole suite.
-// The others follow longest first, according to durations.txt in this package.
+// The others follow longest first, according to durations.txt in this package. Once a
+// quarter of the cores is reserved, they also wait until minIdleShare of the machine is idle.
 func ReserveCores(t testing.TB, coreCount int) {
 	t.Helper()
 	if !startWaiting(t) {
 		return
 	}
 	priority := getExpectedDuration(t)
-	if flag.Lookup("test.run").Value.String() != "" {
+	if isSelectedByRun() {
 		priority = math.MaxInt64
 	}
 	release, err := waitForCores(coreCount, priority)
@@ -60,6 +63,8 @@ func ReserveCores(t testing.TB, coreCount int) {
 	})
 	RequireNoError(t, errors.Join(err, checkFreeDisk(os.TempDir())))
 }
+
+func isSelectedByRun() bool { return flag.Lookup("test.run").Value.String() != "" }
 
 // startWaiting counts t as waiting, unless it or one of its parents has been admitted.
 func startWaiting(t testing.TB) bool {
@@ -80,14 +85,14 @@ func waitForCores(coreCount int, priority time.Duration) (release func(), err er
 		return func() {}, err
 	}
 	// On the smallest machines, two labs still overlap their timeouts.
-	const minCapacity = 4
-	cores := semaphore{directory: filepath.Join(cache, "decoysplice-test-cores"), capacity: max(runtime.NumCPU(), minCapacity)}
+	minCapacity := max(runtime.NumCPU()/4, 4)
+	cores := semaphore{directory: filepath.Join(cache, "decoysplice-test-cores"), capacity: max(runtime.NumCPU(), minCapacity), minCapacity: minCapacity}
 	request, err := cores.enqueue(coreCount, priority)
 	if err != nil {
 		return func() {}, err
 	}
 	for {
-		isGranted, err := request.tryAcquire()
+		isGranted, err := request.tryAcquire(func() bool { return !isSelectedByRun() && measureIdleShare() < minIdleShare })
 		if isGranted || err != nil {
 			return request.release, err
 		}

@@ -20,6 +20,8 @@ import (
 type semaphore struct {
 	directory string
 	capacity  int
+	// minCapacity is the part of capacity that is granted on an overloaded machine too.
+	minCapacity int
 }
 
 // permitRequest is a position in the queue, and then the permits that it was granted.
@@ -53,12 +55,14 @@ func (s semaphore) enqueue(weight int, priority time.Duration) (*permitRequest, 
 }
 
 // tryAcquire takes all permits of r or none. Only the head of the queue
-// succeeds, so that light requests cannot starve a heavy one.
-func (r *permitRequest) tryAcquire() (bool, error) {
+// succeeds, so that light requests cannot starve a heavy one. It calls
+// isOverloaded before it takes a permit beyond the semaphore's minCapacity.
+func (r *permitRequest) tryAcquire(isOverloaded func() bool) (bool, error) {
 	if isFirst, err := r.isFirstInQueue(); !isFirst {
 		return false, err
 	}
-	for index := 0; index < r.capacity && len(r.permits) < r.weight; index++ {
+	index := 0
+	for ; index < r.capacity && len(r.permits) < r.weight; index++ {
 		permit, err := filelock.Acquire(filepath.Join(r.directory, fmt.Sprint("permit-", index)), unix.LOCK_EX|unix.LOCK_NB)
 		if err == nil {
 			r.permits = append(r.permits, permit)
@@ -66,7 +70,7 @@ func (r *permitRequest) tryAcquire() (bool, error) {
 			return false, err
 		}
 	}
-	if len(r.permits) < r.weight {
+	if len(r.permits) < r.weight || index > max(r.minCapacity, r.weight) && isOverloaded() {
 		r.releasePermits()
 		return false, nil
 	}

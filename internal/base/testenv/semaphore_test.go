@@ -15,7 +15,7 @@ func enqueueRequest(t *testing.T, s semaphore, weight int, priority time.Duratio
 
 func expectGrant(t *testing.T, request *permitRequest, expected bool) {
 	t.Helper()
-	if isGranted, err := request.tryAcquire(); isGranted != expected || err != nil {
+	if isGranted, err := request.tryAcquire(func() bool { return false }); isGranted != expected || err != nil {
 		t.Fatalf("tryAcquire returned %t and %v, expected %t", isGranted, err, expected)
 	}
 }
@@ -49,4 +49,16 @@ func TestDeadProcessBlocksNobody(t *testing.T) {
 	expectGrant(t, survivor, false)
 	waiter.entry.Close()
 	expectGrant(t, survivor, true)
+}
+
+func TestOverloadLeavesOnlyTheMinimumCapacity(t *testing.T) {
+	s := semaphore{directory: t.TempDir(), capacity: 8, minCapacity: 4}
+	var request *permitRequest
+	for index, expected := range []bool{true, true, false} {
+		request = enqueueRequest(t, s, 2, 0)
+		if isGranted, err := request.tryAcquire(func() bool { return true }); isGranted != expected || err != nil {
+			t.Fatalf("request %d: tryAcquire returned %t and %v, expected %t", index, isGranted, err, expected)
+		}
+	}
+	expectGrant(t, request, true)
 }

@@ -89,7 +89,8 @@ func (v variant) compile(overlayPath, outputDirectory string) (*os.File, error) 
 		return nil, err
 	}
 	defer filelock.Release(lock)
-	command := exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-w", "-tags="+tags, "-overlay", overlayPath, "-o", path, "decoysplice/cmd/"+v.command)
+	// The compiler uses every core, and the labs of other tests have timeouts.
+	command := exec.Command("nice", "-n19", "go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-w", "-tags="+tags, "-overlay", overlayPath, "-o", path, "decoysplice/cmd/"+v.command)
 	command.Dir, command.Env = testenv.FindModuleRoot(), append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := command.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("%s: %w\n%s", command, err, output)

@@ -115,7 +115,7 @@ func TestSimulatorFindsMutants(t *testing.T) {
 			t.Parallel()
 			testenv.ReserveCores(t, 2)
 			overlay := labtest.WriteOverlay(t, []labtest.Replacement{mutant.replacement})
-			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off",
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-trimpath", "-overlay", overlay, "-vet=off",
 				"decoysplice/test/simulator", "-run=TestSchedules", "-cpu=1", "-schedules=30000", "-until", mutant.invariant).CombinedOutput()
 			summary := regexp.MustCompile(fmt.Sprintf(`\d+ of \d+ schedules violate %q`, mutant.invariant)).Find(output)
 			if summary == nil {
