@@ -90,6 +90,7 @@ func TestLongTranscriptIsHandedOffAfterATakeover(t *testing.T) {
 	}
 	c.RunCLI(t, "drain", "proxy-2", "--undo")
 	v.waitForGauge("proxy-1", "sessions_checkpointed", 1)
+	v.waitForGauge("proxy-2", "checkpoints_held", 1) // The first gauge counts what has been sent.
 	v.waitUntilLogged(`"tier":"cheap"`)
 	testenv.RequireNoError(t, c.Kill("proxy-1"))
 	shell.expectLine(trigger, triggerReply)

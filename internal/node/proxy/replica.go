@@ -96,6 +96,7 @@ func (s *server) startMoves(ctx context.Context, credentials *pki.Credentials, m
 	s.moves.switches = rpc.NewPooledClient(credentials.ClientConfig(pki.RoleSwitch))
 	s.moves.adoptions = m.NewCounterSet("sessions_adopted_total", "Sessions that came from another proxy.", "cause", "drain", "takeover")
 	m.AddGauge("sessions_checkpointed", "Sessions that a backup proxy could continue now.", func() float64 { return float64(s.moves.checkpointCount.Load()) })
+	m.AddGauge("checkpoints_held", "Checkpoints of other proxies' sessions that this backup has received.", s.moves.countHeldCheckpoints)
 	backUpReplicas.Handle(mux, s.receiveBatch)
 	migrateReplica.Handle(mux, func(_ context.Context, caller string, encoded []byte) (struct{}, error) {
 		return struct{}{}, s.receiveBatch(caller, encoded)
@@ -211,6 +212,19 @@ func (s *server) applyUpdateLocked(set *replicaSet, update replicaUpdate) (err e
 	}
 	stored.checkpoint = update.checkpoint
 	return err
+}
+
+func (m *moves) countHeldCheckpoints() (count float64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, set := range m.sets {
+		for _, stored := range set.replicas {
+			if stored.checkpoint != nil {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 func (m *moves) removeSet(id uint64) {
