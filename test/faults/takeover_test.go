@@ -145,8 +145,9 @@ func TestInterruptedMigrationLeavesOneOwner(t *testing.T) {
 		failpoints.Set(fmt.Sprint("refuse-adoption=", epoch+1))
 		failpoints.Set(fmt.Sprint("lose-claim=", epoch+2))
 		failpoints.SetText(fmt.Sprint("before-claim=", epoch+3), (2 * moveTimeout).String())
-		failpoints.SetText(fmt.Sprint("after-adoption=", epoch+4), (2 * moveTimeout).String())
 	}
+	// Attempts fail while the successor has the socket of a delayed claim, so any epoch can be the adopted one.
+	failpoints.SetText("after-adoption", (2 * moveTimeout).String())
 	c := startWithFailpoints(t, failpoints, lab.Options{})
 	clients := c.startOnFirstProxy(4)
 	stopLoad := keepBusy(t, clients, 300*time.Millisecond)
