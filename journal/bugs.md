@@ -38,7 +38,6 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
 | [archives-1](bugs/archives-1.md) | a snapshot interrupts system calls |  |
 | [archives-5](bugs/archives-5.md) | an unlogged table and ALTER SYSTEM prevent every archive |  |
-| [guest-start](bugs/guest-start.md) | a guest never becomes ready |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
 | [journal-7](bugs/journal-7.md) | a paused proxy's sessions stall for 30 s |  |
@@ -232,6 +231,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [guards-5](bugs/guards-5.md) | erased controllers keep a revoked operator's change |  |
 | [guest-clock](bugs/guest-clock.md) | an external machine's clock can be ahead |  |
 | [guest-panic](bugs/guest-panic.md) | a corrupt snapshot makes a guest panic or hang after every reset |  |
+| [guest-start](bugs/guest-start.md) | a guest never becomes ready |  |
 | [handoff-2](bugs/handoff-2.md) | Ctrl-C undoes the finished part of a command |  |
 | [handoff-3](bugs/handoff-3.md) | after `sleep 8`, unsupported commands fail for good | visits-7 |
 | [handoff-4](bugs/handoff-4.md) | unread stdin closes the connection |  |
@@ -422,6 +422,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [refused-program-2](bugs/refused-program-2.md) | views keep some reports of a refused command |  |
 | [release-1](bugs/release-1.md) | a copy sent Ctrl-C one second after a command's output |  |
 | [release-2](bugs/release-2.md) | one byte of typed text made a false continuation prompt |  |
+| [replay-checkpoint](bugs/replay-checkpoint.md) | an idle session is reset by a takeover while its follower replays |  |
 | [requestlog-1](bugs/requestlog-1.md) | a log of generic requests replayed a wrong history | requestlog-2, requestlog-3, requestlog-4, requestlog-5, requestlog-6 |
 | [restore-1](bugs/restore-1.md) | a slot without a cron job was not suspended |  |
 | [restore-2](bugs/restore-2.md) | a suspension lost or changed a database |  |

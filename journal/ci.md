@@ -76,6 +76,27 @@ Exactly then the admitted test is idle, so a waiter borrows its cores (`borrowId
 | `TestVisitsSurviveTheirOwnersAndProxies` | With archives, a refusal takes 50 s. Twelve in series outlasted `return_ttl` | They are concurrent: 72 s instead of 647 s |
 | `TestChangeOfAnyKeyKeepsSessionsAndVisits`, `TestOpenSSHClients/exit_status`, `TestSMTPClients/real` | Their limits of 5, 2 and 15 minutes expired at a load average of 200. With less load they take 48, 63 and 93 s. Why learning from Postfix was ten times slower was not traced | None |
 
+## Stages in series
+
+CI refused f6d11a0, which had passed once after five failed runs. It ran 16 labs, the unit tests, the race run and the linters at once.
+The simulator took every core too, and its mutants were compiled without `-trimpath`, and so without the other builds' cache.
+`internal/visit` took 145 s with the race detector.
+
+Now whatever has no timeouts runs first: the linters, the compiler and the simulator. The unit tests follow, and then the labs alone.
+Beyond a quarter of the cores, a lab is admitted only after 400 ms in which 35% of the machine was idle, so a slower machine runs fewer.
+That quarter keeps foreign load from stopping the run. Idle time was preferred to `/proc/pressure/cpu`, which ignores the process's cpuset.
+This gives up the overlap of the stages, and with it the ten minutes. A whole run has not been timed.
+
+Starving a lab on two cores did not reproduce the failed takeover in eight runs. Stopping a random node for up to 0.8 s at a time did.
+
+| Failure | Cause | Remedy |
+|---|---|---|
+| `TestClosedSessionIsNotResumed` | The test waited for `taken_count=`. A proxy that starts after its switch's first probes logs that in the report of a loss | It waits for the takeover's message, as do two tests with the same flaw |
+| `TestLongTranscriptIsHandedOffAfterATakeover` | [replay-checkpoint](bugs/replay-checkpoint.md) | Fixed in the product |
+| The same, 1 of 20 runs with pauses | The owner's gauge counts what it has sent, and the paused backup had not read it | The test also waits for the backup's `checkpoints_held`: 24 of 24 runs with pauses of the backup pass |
+| `TestGuests` | [guest-start](bugs/guest-start.md) | Fixed in the product |
+| `TestInterruptedMigrationLeavesOneOwner` | Only every eighth epoch delayed the adoption. Attempts fail while the successor has the socket of a delayed claim, so their number varies | Every adoption is delayed |
+
 ## Changed tests
 
 | Test | Change |
@@ -87,4 +108,5 @@ Exactly then the admitted test is idle, so a waiter borrows its cores (`borrowId
 | Other patches in `test/faults`, and the checker's defects | The same values and code, behind failpoints |
 | The scripts of journal-7, journal-9 and journal-18 | `test/faults/knownissues_test.go`, with one attempt instead of three. journal-9 uses SMTP instead of SSH. Both stalls also require the reply after the pause, and without its pause the test of journal-18 fails |
 | The scripts of journal-32, 33, 63 and 71 | `test/e2e/knownissues_test.go`. journal-63 disables followers instead of pausing the host. |
+| `TestProgressOfAReplayOutdatesTheCheckpoint` | It reads the flag that now belongs to the replay alone |
 | `TIMING_TESTS` in the Makefile | Unchanged, but they run last |
