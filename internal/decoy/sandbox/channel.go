@@ -46,7 +46,7 @@ type channel struct {
 	process               *process
 	startTime             time.Time
 	terminal              *terminal
-	stdin, stdout, stderr *os.File
+	stdin, stdout, stderr *endpoint
 	input                 *shell.InputQueue
 	isDownload            bool
 
@@ -88,10 +88,10 @@ func (c *channel) start(request protocol.Message, lastPID int) error {
 	}
 	if request.Kind == shell.KindSubsystem {
 		// This fails, harmlessly, once the user has exceeded fs.pipe-user-pages-soft.
-		useDescriptor(c.stdin, func(descriptor int) { _, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETPIPE_SZ, sftpPipeSize) })
+		c.stdin.useDescriptor(func(descriptor int) { _, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETPIPE_SZ, sftpPipeSize) })
 		c.send(protocol.EndMarker(c.number))
 	}
-	c.input = c.newInputQueue(c.stdin, func() { c.stdin.Close() })
+	c.input = c.newInputQueue(c.stdin, func() { c.stdin.close() })
 	c.session.running.Go(func() {
 		defer context.AfterFunc(c.session.ctx, func() { c.end() })()
 		c.relayOutput(request.Kind == shell.KindSubsystem)
@@ -195,7 +195,7 @@ func (c *channel) handleInput(input protocol.Message) {
 	case c.process == nil:
 		c.handleForwardInput(input)
 	case input.Kind == shell.KindCloseOutput && c.terminal == nil:
-		c.stdout.Close()
+		c.stdout.close()
 	case input.Kind == shell.KindData || input.Kind == shell.KindSFTP || input.Kind == protocol.KindRaw:
 		if c.terminal != nil && input.Command == "w" {
 			time.Sleep(clockTick - time.Since(c.startTime))
@@ -246,7 +246,7 @@ func (c *channel) relayOutput(isSFTP bool) {
 		return
 	}
 	if c.terminal != nil {
-		_ = c.stdout.SetReadDeadline(time.Now()) // fails only if the channel has ended
+		_ = c.stdout.getFile().SetReadDeadline(time.Now()) // fails only if the channel has ended
 		readers.Wait()
 		if pending := c.terminal.readPending(); len(pending) > 0 {
 			c.send(c.newStreamMessage(shell.KindData, pending))
@@ -272,15 +272,15 @@ func (c *channel) waitBrieflyForExit() {
 	}
 }
 
-func hasNoWriter(pipe *os.File) (isHungUp bool) {
-	useDescriptor(pipe, func(descriptor int) {
+func hasNoWriter(pipe *endpoint) (isHungUp bool) {
+	pipe.useDescriptor(func(descriptor int) {
 		count, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor)}}, 0) // it always reports POLLHUP
 		isHungUp = count > 0
 	})
 	return isHungUp
 }
 
-func (c *channel) relayStream(source *os.File, kind protocol.Kind) {
+func (c *channel) relayStream(source *endpoint, kind protocol.Kind) {
 	c.readChunks(source, func(data []byte) { c.send(c.newStreamMessage(kind, data)) })
 }
 
@@ -351,7 +351,7 @@ func (c *channel) closeFiles() {
 	if c.terminal != nil {
 		c.postRequest(&control.LogOut{TerminalIndex: c.terminal.index}) // before the index can be reused
 	}
-	c.stdout.Close()
-	c.stderr.Close()
-	c.stdin.Close()
+	c.stdout.close()
+	c.stderr.close()
+	c.stdin.close()
 }

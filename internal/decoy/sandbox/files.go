@@ -19,30 +19,13 @@ func useDescriptor(file *os.File, use func(descriptor int)) {
 	}
 }
 
-// The indexes of a pipe's ends.
-const readEnd, writeEnd = 0, 1
-
-// openPipe differs from os.Pipe in adding only the local end to the poller.
-func openPipe(localEnd int) (local *os.File, remote int, err error) {
-	var ends [2]int
-	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
-		return nil, -1, os.NewSyscallError("pipe2", err)
-	}
-	_, _ = unix.FcntlInt(uintptr(ends[localEnd]), unix.F_SETFL, unix.O_NONBLOCK) // the arguments are valid
-	return os.NewFile(uintptr(ends[localEnd]), "pipe"), ends[1-localEnd], nil
-}
-
 // readChunks reads the non-blocking source to its end, and holds no buffer while
 // it waits. consume may retain data.
 //
 // The reads must not be raw system calls: a program can hold the lock of its
 // pipe, and would then stop the garbage collector of the whole machine.
-func (c *channel) readChunks(source *os.File, consume func(data []byte)) {
+func (c *channel) readChunks(source *endpoint, consume func(data []byte)) {
 	const maxChunkSize = 64 << 10
-	raw, err := source.SyscallConn()
-	if err != nil {
-		return
-	}
 	var chunk []byte
 	readAvailable := func(descriptor uintptr) bool {
 		buffer := netio.GetBuffer()
@@ -55,7 +38,7 @@ func (c *channel) readChunks(source *os.File, consume func(data []byte)) {
 		}
 		return !errors.Is(err, unix.EAGAIN)
 	}
-	for raw.Read(readAvailable) == nil && len(chunk) > 0 {
+	for source.waitForRead(readAvailable) && len(chunk) > 0 {
 		consume(chunk)
 		c.activeReadCount.Add(-1)
 		c.session.credits.WaitForCredit(c.ctx, c.number)

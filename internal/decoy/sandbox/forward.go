@@ -3,7 +3,6 @@ package sandbox
 import (
 	"context"
 	"net/netip"
-	"os"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -25,7 +24,7 @@ func (c *channel) runForward(target []byte) {
 	inputEnded, markInputEnded := context.WithCancel(c.ctx)
 	defer markInputEnded()
 	c.forwardInput.Store(c.newInputQueue(socket, func() {
-		useDescriptor(socket, func(descriptor int) { _ = unix.Shutdown(descriptor, unix.SHUT_WR) }) // the peer may have reset it
+		socket.useDescriptor(func(descriptor int) { _ = unix.Shutdown(descriptor, unix.SHUT_WR) }) // the peer may have reset it
 		markInputEnded()
 	}))
 	c.send(c.newMessage(shell.KindForwardResult, ""))
@@ -48,7 +47,7 @@ func (c *channel) handleForwardInput(input protocol.Message) {
 }
 
 // connectForward returns a socket that closes with the channel, or else sshd's text for the failure.
-func (c *channel) connectForward(host string, port uint16) (_ *os.File, failure string) {
+func (c *channel) connectForward(host string, port uint16) (_ *endpoint, failure string) {
 	address, err := c.session.sandbox.resolveHost(c.ctx, host)
 	if err != nil {
 		return nil, shell.UnknownHostText
@@ -65,8 +64,8 @@ func (c *channel) connectForward(host string, port uint16) (_ *os.File, failure 
 	if err != nil {
 		return nil, describeErrno(unix.ECONNREFUSED)
 	}
-	socket := os.NewFile(uintptr(reply.Descriptors[0]), "forwarded socket")
-	context.AfterFunc(c.ctx, func() { socket.Close() })
+	socket := &endpoint{descriptor: reply.Descriptors[0]}
+	context.AfterFunc(c.ctx, func() { socket.close() })
 	if errno := waitForConnection(socket); errno != 0 {
 		return nil, describeErrno(errno)
 	}
@@ -74,9 +73,9 @@ func (c *channel) connectForward(host string, port uint16) (_ *os.File, failure 
 }
 
 // waitForConnection returns the result of a non-blocking connect.
-func waitForConnection(socket *os.File) unix.Errno {
+func waitForConnection(socket *endpoint) unix.Errno {
 	result := unix.ECONNABORTED
-	if raw, err := socket.SyscallConn(); err == nil {
+	if raw, err := socket.getFile().SyscallConn(); err == nil {
 		_ = raw.Write(func(descriptor uintptr) (isDone bool) { // fails only if socket is closed
 			code, _ := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_ERROR)
 			if _, err := unix.Getpeername(int(descriptor)); code == 0 && err != nil {

@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"cmp"
-	"os"
 
 	"golang.org/x/sys/unix"
 
@@ -11,10 +10,10 @@ import (
 )
 
 // newInputQueue requires a non-blocking stdin.
-func (c *channel) newInputQueue(stdin *os.File, sendEOF func()) *shell.InputQueue {
+func (c *channel) newInputQueue(stdin *endpoint, sendEOF func()) *shell.InputQueue {
 	queue := shell.NewInputQueue(stdin, c.session.credits, sendEOF, func(isPaused bool) { c.send(protocol.NewInputPause(c.number, isPaused)) })
 	queue.TryWrite = func(data []byte) (size int) {
-		useDescriptor(stdin, func(descriptor int) { size, _ = unix.Write(descriptor, data) }) // the queue handles the remainder
+		stdin.useDescriptor(func(descriptor int) { size, _ = unix.Write(descriptor, data) }) // the queue handles the remainder
 		return max(size, 0)
 	}
 	return queue
@@ -27,8 +26,8 @@ func (c *channel) handleClose() {
 		c.end()
 		return
 	}
-	c.stdout.Close()
-	c.stderr.Close()
+	c.stdout.close()
+	c.stderr.close()
 	go func() {
 		queue.WaitUntilDrained() // writes fail once the channel has ended
 		c.end()

@@ -154,7 +154,7 @@ func (s *Sandbox) boot(ctx context.Context, reportExit context.CancelCauseFunc, 
 	}
 	defer unix.Close(remote)
 	go func() {
-		s.processes.receiveExits(exitPipe)
+		s.processes.receiveExits(exitPipe.getFile())
 		reportExit(errGuestExited)
 	}()
 	boot := &control.Boot{Skeleton: s.options.Layout.ListSkeleton(), ListensForSSH: s.options.SSHBanner != "", Limits: s.options.Limits, SingleID: !HasIDRanges()}

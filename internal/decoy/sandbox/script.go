@@ -45,8 +45,8 @@ func (c *channel) isAtBoundary() bool {
 		isPipeEmpty(c.stdout) && isPipeEmpty(c.stderr) && c.activeReadCount.Load() == 0
 }
 
-func isPipeEmpty(pipe *os.File) (isEmpty bool) {
-	useDescriptor(pipe, func(descriptor int) {
+func isPipeEmpty(pipe *endpoint) (isEmpty bool) {
+	pipe.useDescriptor(func(descriptor int) {
 		size, err := unix.IoctlGetInt(descriptor, unix.TIOCINQ)
 		isEmpty = err == nil && size == 0
 	})
@@ -55,9 +55,9 @@ func isPipeEmpty(pipe *os.File) (isEmpty bool) {
 
 // isWaitingFor reports whether a process is blocked in a read of pipe, and no
 // other, such as a later one in its pipeline, is running.
-func (p procDirectory) isWaitingFor(pipe *os.File) (isWaiting bool) {
+func (p procDirectory) isWaitingFor(pipe *endpoint) (isWaiting bool) {
 	var status unix.Stat_t
-	useDescriptor(pipe, func(descriptor int) { _ = unix.Fstat(descriptor, &status) }) // no pipe has inode 0
+	pipe.useDescriptor(func(descriptor int) { _ = unix.Fstat(descriptor, &status) }) // no pipe has inode 0
 	for _, pid := range p.listNames(".") {
 		if pid[0] < '0' || pid[0] > '9' || pid == "1" {
 			continue

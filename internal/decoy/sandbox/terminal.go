@@ -3,7 +3,6 @@ package sandbox
 import (
 	"encoding/binary"
 	"fmt"
-	"os"
 
 	"golang.org/x/sys/unix"
 
@@ -13,7 +12,7 @@ import (
 
 // terminal is the master side of a pty.
 type terminal struct {
-	master *os.File
+	master *endpoint
 	index  int
 }
 
@@ -33,7 +32,7 @@ func (s *session) openTerminal(request shell.Terminal) (*terminal, int, error) {
 		control.CloseDescriptors(master, slave)
 		return nil, -1, fmt.Errorf("configure pty: %w", err)
 	}
-	t := &terminal{master: os.NewFile(uintptr(master), "ptmx"), index: reply.TerminalIndex}
+	t := &terminal{master: &endpoint{descriptor: master}, index: reply.TerminalIndex}
 	t.resize(request.Size)
 	return t, slave, nil
 }
@@ -41,7 +40,7 @@ func (s *session) openTerminal(request shell.Terminal) (*terminal, int, error) {
 func (t *terminal) getPath() string { return fmt.Sprintf("/dev/pts/%d", t.index) }
 
 func (t *terminal) resize(size shell.Size) {
-	useDescriptor(t.master, func(descriptor int) {
+	t.master.useDescriptor(func(descriptor int) {
 		// A pty accepts every size.
 		_ = unix.IoctlSetWinsize(descriptor, unix.TIOCSWINSZ, &unix.Winsize{Row: uint16(size.Rows), Col: uint16(size.Columns)})
 	})
@@ -51,7 +50,7 @@ func (t *terminal) resize(size shell.Size) {
 func (t *terminal) readPending() []byte {
 	const kernelBufferSize = 128 << 10 // an upper bound
 	pending := make([]byte, 0, kernelBufferSize)
-	useDescriptor(t.master, func(descriptor int) {
+	t.master.useDescriptor(func(descriptor int) {
 		for {
 			size, _ := unix.Read(descriptor, pending[len(pending):cap(pending)])
 			if size <= 0 {
