@@ -17,6 +17,8 @@ import (
 const (
 	// batchSizeLimit is the size from which deltas are passed to the guest at once.
 	batchSizeLimit = 512 << 10
+	// inlineBatchSizeLimit is the size up to which a request holds its deltas, which spares a file and its mapping.
+	inlineBatchSizeLimit = 32 << 10
 	// directoryCountLimit bounds the channels whose directories are remembered.
 	directoryCountLimit = 2 * maxChannelCount
 )
@@ -28,7 +30,7 @@ type sessionState struct {
 	ctx     context.Context
 	// addAccount is told the accounts that deltas create.
 	addAccount func(user string)
-	// batch is the next request. Its file is deltas.
+	// batch is the next request. It lacks only deltas.
 	batch  control.TakeDeltas
 	deltas []byte
 	// hasVolatileContent is set if deltas replaces a file's content.
@@ -97,20 +99,27 @@ func (s *sessionState) sendBatch() error {
 	if s.hasVolatileContent {
 		s.sandbox.waitUntilBlocked(s.ctx) // a program's write would follow that of the guest
 	}
-	file, err := createMemoryFile("deltas")
-	if err != nil {
-		return err
+	request, deltas := s.batch, s.deltas
+	s.deltas, s.hasVolatileContent = nil, false
+	var descriptors []int
+	if len(deltas) <= inlineBatchSizeLimit {
+		request.Batch = string(deltas)
+	} else {
+		file, err := createMemoryFile("deltas")
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if request.FileSize, err = file.Write(deltas); err != nil {
+			return err
+		}
+		descriptors = append(descriptors, int(file.Fd()))
 	}
-	defer file.Close()
-	s.batch.Size, err = file.Write(s.deltas)
-	if s.deltas, s.hasVolatileContent = nil, false; err != nil {
-		return err
-	}
-	if s.batch.IsExpected {
-		return s.sandbox.control.post(&s.batch, int(file.Fd()))
+	if request.IsExpected {
+		return s.sandbox.control.post(&request, descriptors...)
 	}
 	defer s.sandbox.appliedDeltas.beginInterval()()
-	if _, err := s.sandbox.control.call(s.sandbox.ctx, &s.batch, int(file.Fd())); err != nil {
+	if _, err := s.sandbox.control.call(s.sandbox.ctx, &request, descriptors...); err != nil {
 		return fmt.Errorf("apply a delta: %w", err)
 	}
 	return nil

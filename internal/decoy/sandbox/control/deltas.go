@@ -2,17 +2,20 @@ package control
 
 import "encoding/binary"
 
-// TakeDeltas carries a file that holds Size bytes from AppendDelta. The guest applies its deltas,
-// unless IsExpected is set, and adds them to the expected state of a session.
+// TakeDeltas has a result of AppendDelta. The guest applies its deltas, unless IsExpected is set,
+// and adds them to the expected state of a session.
 type TakeDeltas struct {
-	SessionNumber, Size int
-	IsExpected          bool
+	SessionNumber int
+	// Batch is empty if the request carries a file that holds FileSize bytes instead.
+	Batch      string
+	FileSize   int
+	IsExpected bool
 	// Host is the origin of the logins that the deltas record.
 	Host string
 }
 
 func (r *TakeDeltas) listFields() (requestCode, []any) {
-	return codeTakeDeltas, []any{&r.SessionNumber, &r.Size, &r.IsExpected, &r.Host}
+	return codeTakeDeltas, []any{&r.SessionNumber, &r.Batch, &r.FileSize, &r.IsExpected, &r.Host}
 }
 
 // Values of CheckFiles.Step.
@@ -32,7 +35,7 @@ func (r *CheckFiles) listFields() (requestCode, []any) {
 	return codeCheckFiles, []any{&r.SessionNumber, &r.Step}
 }
 
-// AppendDelta adds a delta to the file of a TakeDeltas.
+// AppendDelta adds a delta to the batch of a TakeDeltas.
 func AppendDelta(batch, operations, payload []byte) []byte {
 	for _, part := range [][]byte{operations, payload} {
 		batch = append(binary.AppendUvarint(batch, uint64(len(part))), part...)

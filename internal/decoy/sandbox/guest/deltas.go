@@ -49,16 +49,18 @@ func (g *guest) ensureChecker(sessionNumber int) (*filestate.Checker, error) {
 }
 
 // takeDeltas answers control.TakeDeltas.
-func (g *guest) takeDeltas(request *control.TakeDeltas, file int) error {
+func (g *guest) takeDeltas(request *control.TakeDeltas, descriptors []int) error {
 	checker, err := g.ensureChecker(request.SessionNumber)
 	if err != nil {
 		return err
 	}
-	batch, err := unix.Mmap(file, 0, request.Size, unix.PROT_READ, unix.MAP_SHARED|unix.MAP_POPULATE)
-	if err != nil {
-		return os.NewSyscallError("mmap", err)
+	batch := []byte(request.Batch)
+	if len(batch) == 0 {
+		if batch, err = unix.Mmap(descriptors[0], 0, request.FileSize, unix.PROT_READ, unix.MAP_SHARED|unix.MAP_POPULATE); err != nil {
+			return os.NewSyscallError("mmap", err)
+		}
+		defer func() { _ = unix.Munmap(batch) }() // the mapping exists
 	}
-	defer func() { _ = unix.Munmap(batch) }() // the mapping exists
 	err = control.ReadDeltas(batch, func(encoded, payload []byte) error {
 		operations, err := statedelta.Decode(encoded)
 		if err == nil && !request.IsExpected {

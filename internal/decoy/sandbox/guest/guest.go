@@ -123,7 +123,7 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 	case *control.RestoreFileTimes:
 		g.restoreFileTimes(request)
 	case *control.TakeDeltas:
-		err = g.takeDeltas(request, descriptors[0])
+		err = g.takeDeltas(request, descriptors)
 	case *control.CheckFiles:
 		reply.Text, err = g.checkFiles(request)
 	case *control.Bind:
