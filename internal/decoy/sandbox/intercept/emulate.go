@@ -58,12 +58,7 @@ func (h *Handler) setHostname(caller *process, arguments [6]uint64) response {
 
 // openEntry follows a link in /proc/PID. It opens no device and no FIFO.
 func (p *process) openEntry(name string) (int, error) {
-	directory, err := p.directory.Open(".")
-	if err != nil {
-		return -1, err
-	}
-	defer directory.Close()
-	return unix.Openat(int(directory.Fd()), name, unix.O_PATH|unix.O_CLOEXEC, 0)
+	return unix.Openat(p.directory, name, unix.O_PATH|unix.O_CLOEXEC, 0)
 }
 
 // describeFileSystem answers statfs(2) on the sandbox's overlay as for a disk that

@@ -200,8 +200,7 @@ func (h *Handler) answerNotification(raw syscall.RawConn, listener uintptr) {
 	if !callListener(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, &call) {
 		return
 	}
-	// A goroutine lasts while a thread of the sandbox waits, so the process limit bounds them.
-	go func() {
+	answer := func() {
 		result := h.decideCall(call, func() (isPending bool) {
 			_ = raw.Control(func(listener uintptr) {
 				isPending = callListener(listener, unix.SECCOMP_IOCTL_NOTIF_ID_VALID, &call.id)
@@ -210,7 +209,12 @@ func (h *Handler) answerNotification(raw syscall.RawConn, listener uintptr) {
 		})
 		result.id = call.id
 		_ = raw.Control(func(listener uintptr) { callListener(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, &result) }) // fails once the sandbox has ended
-	}()
+	}
+	if call.number == unix.SYS_UNAME || call.number == unix.SYS_SCHED_GETAFFINITY {
+		answer() // Each shell makes such a call, which runs no hook.
+	} else {
+		go answer() // It lasts while a thread of the sandbox waits, so the process limit bounds the goroutines.
+	}
 }
 
 // decideCall never lets syslog continue, which would read the host's kernel log.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -13,27 +14,28 @@ import (
 // process is a program that is blocked in a system call. The attacker controls
 // all of its contents.
 type process struct {
-	directory *os.Root
-	memory    *os.File
-	arguments []string // nil before getName
+	// directory is /proc/PID, and memory is its file "mem".
+	directory, memory int
+	arguments         []string // nil before getName
 }
 
+// openProcess avoids package os, whose files would take five more system calls each.
 func openProcess(pid uint32) (*process, error) {
-	directory, err := os.OpenRoot(fmt.Sprint("/proc/", pid))
+	directory, err := unix.Open("/proc/"+strconv.Itoa(int(pid)), unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
-	p := &process{directory: directory}
-	if p.memory, err = directory.OpenFile("mem", os.O_RDWR, 0); err != nil {
-		directory.Close()
+	memory, err := unix.Openat(directory, "mem", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		unix.Close(directory)
 		return nil, err
 	}
-	return p, nil
+	return &process{directory: directory, memory: memory}, nil
 }
 
 func (p *process) close() {
-	p.memory.Close()
-	p.directory.Close()
+	unix.Close(p.memory)
+	unix.Close(p.directory)
 }
 
 func (p *process) getName() string {
@@ -59,10 +61,11 @@ func (p *process) readPath(address uint64) string {
 // readFile returns the first 64 KiB of a file in /proc/PID, or "" after an error.
 func (p *process) readFile(name string) string {
 	const maxSize = 64 << 10
-	file, err := p.directory.Open(name)
+	descriptor, err := unix.Openat(p.directory, name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return ""
 	}
+	file := os.NewFile(uintptr(descriptor), name)
 	defer file.Close()
 	content, _ := io.ReadAll(io.LimitReader(file, maxSize))
 	return string(content)
@@ -71,11 +74,11 @@ func (p *process) readFile(name string) string {
 // readMemory returns fewer than size bytes if it reaches an unmapped page.
 func (p *process) readMemory(address, size int64) []byte {
 	data := make([]byte, size)
-	count, _ := p.memory.ReadAt(data, address)
-	return data[:count]
+	count, _ := unix.Pread(p.memory, data, address)
+	return data[:max(count, 0)]
 }
 
 // writeMemory ignores errors, after which the program runs unchanged.
 func (p *process) writeMemory(address int64, data []byte) {
-	_, _ = p.memory.WriteAt(data, address)
+	_, _ = unix.Pwrite(p.memory, data, address)
 }
