@@ -2,6 +2,7 @@ package full
 
 import (
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -10,7 +11,10 @@ import (
 	"time"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/decoy/sandbox/audit"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/shell"
 )
 
 // measureCPUTime includes the sandboxes that have been closed.
@@ -189,5 +193,74 @@ func BenchmarkExecBesideBusySlots(b *testing.B) {
 	client.runCommand("sleep 5")
 	for b.Loop() {
 		client.runCommand("ls -l /etc | sort | wc -l")
+	}
+}
+
+// BenchmarkCatchUp times a follower that opens late: from its acquisition, through a replay and a
+// claim, to the reply to its trigger. Its CPU time includes the start and the end of its sandbox.
+func BenchmarkCatchUp(b *testing.B) {
+	commands := []string{
+		"uname -a", "whoami", "grep -c ^processor /proc/cpuinfo", "free -m | grep Mem", "lscpu | grep -i model", "ls -lh $(which ls)", "crontab -l", "w",
+		"df -h | head -n 2", "cat /proc/mounts | head -n 3", "echo YQ== | base64 -d", "uptime", "echo 1", "uptime", "echo 2", "id",
+	}
+	content := strings.Repeat("x", 3_000_000)
+	for _, replay := range []struct {
+		name string
+		run  func(*shellClient)
+	}{
+		{"nothing", func(*shellClient) {}},
+		{"serial", func(client *shellClient) { client.replayCommands(commands, 1) }},
+		{"parallel", func(client *shellClient) { client.replayCommands(commands, 8) }},
+		{"upload", func(client *shellClient) { client.uploadFile("/run/utmp", content) }},
+	} {
+		b.Run(replay.name, func(b *testing.B) {
+			discardEvents := func(string) audit.Destination {
+				return audit.Destination{Report: func(event.Activity) bool { return true }}
+			}
+			machine, binding := startMachine(b, Options{WarmSlotCount: 2, NewDestination: discardEvents}), newBinding("ssh", "root")
+			pool, before := machine.services["ssh"].(*sandboxService).pool, measureCPUTime()
+			for b.Loop() {
+				slot, client := openFollower(b, machine, binding)
+				replay.run(client)
+				testenv.RequireNoError(b, slot.Claim())
+				client.expectVerdict("")
+				client.flags = 0
+				client.runCommand("chmod +x /tmp")
+				b.StopTimer()
+				slot.Close()
+				for pool.refill(); pool.countReady() < 3; {
+					time.Sleep(time.Millisecond)
+				}
+				b.StartTimer()
+			}
+			b.ReportMetric(float64(measureCPUTime()-before)/float64(b.N), "cpu-ns/op")
+		})
+	}
+}
+
+func (p *warmPool[Slot]) countReady() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.ready)
+}
+
+// replayCommands runs groupSize commands at once, which originally were a second apart.
+func (c *shellClient) replayCommands(commands []string, groupSize int) {
+	for group := range slices.Chunk(commands, groupSize) {
+		var inputs []protocol.Message
+		for _, command := range group {
+			c.channel++
+			input := protocol.Message{Channel: c.channel, Kind: shell.KindExec, Flags: c.flags | protocol.Submit, Data: []byte(command), Command: command}
+			protocol.SetOriginalTime(&input, time.Duration(c.channel)*time.Second)
+			inputs = append(inputs, protocol.Message{Channel: c.channel, Kind: shell.KindSetup, Flags: c.flags | protocol.Continue, Data: []byte("{}")}, input)
+		}
+		testenv.RequireNoError(c.t, c.conn.Write(inputs...))
+		for closedCount := 0; closedCount < len(group); {
+			output, err := c.conn.Read()
+			testenv.RequireNoError(c.t, err)
+			if output.Has(protocol.End) {
+				closedCount++
+			}
+		}
 	}
 }
