@@ -47,6 +47,7 @@ type hostState struct {
 	contained, ready  bool
 	phase             hostPhase
 	cpuPercent        int
+	pressurePercent   int
 	hasSpareResources bool
 	pressure          link.Pressure
 	canSuspend        bool
