@@ -27,6 +27,7 @@ type leg struct {
 	conn         protocol.Conn
 	codec        protocol.Codec
 	protocolName string
+	isFullShell  bool
 	journal      *journal.Writer
 	scheduler    *hrtimer.Scheduler
 	number       uint64
@@ -51,6 +52,12 @@ type exchange struct {
 	replacements []*compiledInjection
 }
 
+// heldCommand is an input of a Write that waits for its injected delay.
+type heldCommand struct {
+	index   int
+	dueTime time.Time
+}
+
 // Write delays a reply by holding its command back, so that the delay adds to
 // the decoy's own service time instead of overlapping it.
 func (l *leg) Write(inputs ...protocol.Message) error {
@@ -60,28 +67,50 @@ func (l *leg) Write(inputs ...protocol.Message) error {
 		}
 	}
 	writtenCount := 0
-	for index, input := range inputs {
-		delay := l.recordInput(input)
-		if delay == 0 {
-			continue
-		}
-		if index > writtenCount {
-			if err := l.conn.Write(inputs[writtenCount:index]...); err != nil {
+	var held []heldCommand
+	releaseCommands := func() error {
+		for ; len(held) > 0; held = held[1:] {
+			if index := held[0].index; index > writtenCount {
+				if err := l.conn.Write(inputs[writtenCount:index]...); err != nil {
+					return err
+				}
+				writtenCount = index
+			}
+			if err := l.sleepUntil(held[0].dueTime); err != nil {
 				return err
 			}
-			writtenCount = index
 		}
-		if err := l.sleepFor(delay); err != nil {
-			return err
+		return nil
+	}
+	for index, input := range inputs {
+		if len(held) > 0 && (!l.isConcurrent(input) || !l.isConcurrent(inputs[index-1])) {
+			if err := releaseCommands(); err != nil {
+				return err
+			}
 		}
+		if delay := l.recordInput(input); delay != 0 {
+			held = append(held, heldCommand{index, time.Now().Add(delay)})
+		}
+	}
+	if err := releaseCommands(); err != nil {
+		return err
 	}
 	return l.conn.Write(inputs[writtenCount:]...)
 }
 
-func (l *leg) sleepFor(delay time.Duration) error {
+// isConcurrent reports whether input belongs to a replayed exec channel of a full machine. Such
+// channels that arrive together run at once, and so their delays overlap too.
+func (l *leg) isConcurrent(input protocol.Message) bool {
+	return l.isFullShell && input.Has(protocol.Emulated) && (input.Kind == shell.KindSetup || input.Kind == shell.KindExec || input.Kind == shell.KindEOF)
+}
+
+func (l *leg) sleepUntil(dueTime time.Time) error {
+	if time.Until(dueTime) <= 0 {
+		return nil
+	}
 	expired := make(chan struct{})
 	timer := l.scheduler.NewTimer(func() { close(expired) })
-	timer.Reset(time.Now().Add(delay))
+	timer.Reset(dueTime)
 	select {
 	case <-expired:
 		return nil

@@ -96,6 +96,7 @@ func (s *StandIn) Wrap(conn protocol.Conn, target Decoy, binding protocol.Bindin
 		conn:         conn,
 		codec:        codec,
 		protocolName: binding.Protocol,
+		isFullShell:  target.Tier == protocol.Full && binding.Protocol == "ssh",
 		journal:      s.journal,
 		scheduler:    s.scheduler,
 		number:       s.legCount.Add(1),

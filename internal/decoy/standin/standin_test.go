@@ -40,6 +40,11 @@ func (c preparedConn) PrepareWrite([]protocol.Message) error {
 // returns the journaled exchanges.
 func openSession(t *testing.T, injections string) (protocol.Conn, func() []journal.Exchange) {
 	t.Helper()
+	return openSessionOn(t, protocol.Cheap, protocol.Binding{}, injections)
+}
+
+func openSessionOn(t *testing.T, tier protocol.Tier, binding protocol.Binding, injections string) (protocol.Conn, func() []journal.Exchange) {
+	t.Helper()
 	directory := t.TempDir()
 	options := Options{InjectFile: filepath.Join(directory, "inject.yaml"), JournalDirectory: directory}
 	if err := os.WriteFile(options.InjectFile, []byte("version: 1\ninject: "+injections), 0o600); err != nil {
@@ -49,7 +54,7 @@ func openSession(t *testing.T, injections string) (protocol.Conn, func() []journ
 	if err != nil {
 		t.Fatal(err)
 	}
-	conn := standIn.Wrap(preparedConn{decoy.NewConn(pidResponder{}), new(time.Time)}, Decoy{Name: "ssh-1", Tier: protocol.Cheap, Count: 1}, protocol.Binding{}, shell.Codec{})
+	conn := standIn.Wrap(preparedConn{decoy.NewConn(pidResponder{}), new(time.Time)}, Decoy{Name: "ssh-1", Tier: tier, Count: 1}, binding, shell.Codec{})
 	return conn, func() (exchanges []journal.Exchange) {
 		conn.Close()
 		if err := standIn.Close(); err != nil {
@@ -102,6 +107,31 @@ func TestInjectionsAlterTheReplyAndTheJournal(t *testing.T) {
 	}
 	if exchange.Command != "ps" || exchange.InjectedDelay != 5*time.Millisecond || exchange.ServiceTime < exchange.InjectedDelay {
 		t.Errorf("the journaled exchange is %+v", exchange)
+	}
+}
+
+func TestOnlyDelaysOfReplayedExecChannelsOverlap(t *testing.T) {
+	const delay = 300 * time.Millisecond
+	for _, test := range []struct {
+		tier        protocol.Tier
+		secondFlags protocol.Flags
+		overlaps    bool
+	}{{protocol.Full, protocol.Emulated, true}, {protocol.Full, 0, false}, {protocol.Cheap, protocol.Emulated, false}} {
+		conn, closeSession := openSessionOn(t, test.tier, protocol.Binding{Protocol: "ssh"}, "[{name: all, role: "+string(test.tier)+", delay_ms: 300}]")
+		first, second := newCommand("id"), newCommand("w")
+		first.Flags, second.Flags, second.Channel = first.Flags|protocol.Emulated, second.Flags|test.secondFlags, 2
+		err := conn.Write(first, second)
+		for index := 0; index < 6 && err == nil; index++ {
+			_, err = conn.Read()
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		exchanges := closeSession()
+		gap := time.Duration(exchanges[1].InputTime - exchanges[0].InputTime)
+		if gap < delay != test.overlaps || min(exchanges[0].ServiceTime, exchanges[1].ServiceTime) < delay {
+			t.Errorf("%+v: the commands were taken %s apart, and journaled as %+v", test, gap, exchanges)
+		}
 	}
 }
 
