@@ -40,17 +40,13 @@ func TestBusySlotLosesPriorityUntilItIsIdle(t *testing.T) {
 	testenv.WaitUntil(t, "the stopped process is restored", hasPolicy("SCHED_OTHER"))
 }
 
-func TestReplayRunsOnOneCPUUntilItsClaim(t *testing.T) {
-	const command = "grep Cpus_allowed_list /proc/self/status /proc/$(cat /tmp/pid)/status -h"
+func TestReplayCanUseEveryCPU(t *testing.T) {
+	const command = "grep Cpus_allowed_list /proc/self/status; nproc"
 	machine := startMachine(t, Options{})
-	live := logIn(t, machine, "root")
-	slot, follower := openFollower(t, machine, newBinding("ssh", "root"))
-	for _, client := range []*shellClient{live, follower} {
-		client.expectOutput("sleep 600 &>/dev/null & echo $! >/tmp/pid; nproc", "4\n")
-	}
-	expectMatch(t, follower.runCommand(command), `^(Cpus_allowed_list:\t\d+\n){2}$`)
-	testenv.RequireNoError(t, slot.Claim())
-	follower.expectOutput(command, live.runCommand(command))
+	_, follower := openFollower(t, machine, newBinding("ssh", "root"))
+	expected := logIn(t, machine, "root").runCommand(command)
+	expectMatch(t, expected, `\n4\n$`)
+	follower.expectOutput(command, expected)
 }
 
 // On one CPU, each of the busy slots stays within its own limit.

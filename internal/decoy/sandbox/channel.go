@@ -130,7 +130,6 @@ func (c *channel) startProcess(request protocol.Message, lastPID int) (err error
 		return err
 	}
 	s.hasRunProgram = true
-	s.sandbox.placeNextProgram(request.Kind == shell.KindExec)
 	if c.process, err = s.sandbox.startProcess(program, stdio); err == nil && c.terminal != nil {
 		// The reply follows the fork, which startTime must not precede.
 		_, err = s.sandbox.call(s.sandbox.ctx, &control.RaiseLastPID{PID: lastPID}, 0)

@@ -67,7 +67,7 @@ type instance struct {
 	sshdSockets []uint64
 	// guestContext ends when the guest has exited.
 	guestContext context.Context
-	// schedulingMutex orders the changes of isYielding and of the guest's CPUs.
+	// schedulingMutex orders the changes of isYielding.
 	schedulingMutex sync.Mutex
 	isYielding      atomic.Bool
 	closeOnce       sync.Once

@@ -28,12 +28,7 @@ func (s *Sandbox) SetYielding(isYielding bool) {
 	if isYielding {
 		slice = yieldingTimeSlice
 	}
-	s.updateScheduling(func(threadID int, attributes *unix.SchedAttr) {
-		attributes.Runtime = uint64(slice)
-		if !isYielding {
-			_ = unix.SchedSetaffinity(threadID, &getCPUAllocator().all) // undoes placeNextProgram
-		}
-	})
+	s.updateScheduling(func(_ int, attributes *unix.SchedAttr) { attributes.Runtime = uint64(slice) })
 }
 
 // setNice gives the present threads of the sandbox's programs only CPU time that
