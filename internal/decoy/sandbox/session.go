@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net"
 	"sync"
+	"time"
 
 	"decoysplice/internal/decoy/sandbox/control"
 	"decoysplice/internal/protocol"
@@ -49,6 +50,9 @@ type session struct {
 	isHalfClosed bool
 	// hasRunProgram discards the login message, as the first program does in sshd.
 	hasRunProgram bool
+	// latestChannel has started its program last, at latestStartTime.
+	latestChannel   *channel
+	latestStartTime time.Time
 }
 
 // OpenShell logs in as binding.Login.User and returns a connection that speaks
@@ -169,7 +173,9 @@ func (s *session) closeAfterChannels() {
 }
 
 func (s *session) handleInput(input protocol.Message) error {
-	if err := s.sandbox.restoreFileTimes(input, s.binding.StartTime); err != nil {
+	if s.isConcurrentReplay(input) {
+		s.sandbox.lateReplay.extendInterval()
+	} else if err := s.sandbox.restoreFileTimes(input, s.binding.StartTime); err != nil {
 		return err
 	}
 	s.sandbox.interceptor.InspectInput(input)
@@ -177,6 +183,7 @@ func (s *session) handleInput(input protocol.Message) error {
 	isOpen := exists && current.ctx.Err() == nil
 	startsProgram := shell.StartsProgram(input.Kind)
 	if startsProgram && isOpen && current.process == nil {
+		s.latestChannel, s.latestStartTime = current, time.Now()
 		return current.start(input, s.plan.Advance())
 	}
 	if startsProgram || input.Has(protocol.Submit) {
@@ -198,6 +205,15 @@ func (s *session) handleInput(input protocol.Message) error {
 		s.channels[input.Channel] = newChannel(s, input.Channel, setup)
 	}
 	return nil
+}
+
+// isConcurrentReplay reports whether input belongs to one of several exec channels that are replayed
+// at once. They share an interval, whose files could not be scanned before their programs have exited.
+func (s *session) isConcurrentReplay(input protocol.Message) bool {
+	const maxGap = 20 * time.Millisecond
+	isExec := input.Kind == shell.KindSetup || input.Kind == shell.KindExec || input.Kind == shell.KindEOF
+	latest := s.latestChannel
+	return isExec && input.Has(protocol.Emulated) && latest != nil && latest.terminal == nil && latest.ctx.Err() == nil && time.Since(s.latestStartTime) < maxGap
 }
 
 // send drops messages once the session has ended, and never leaves a gap.
