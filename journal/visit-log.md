@@ -93,3 +93,9 @@ Wrong guesses:
 
 `TestVisitsMatchTheirModel` does the same on a lab, with terminals, signal keys, SFTP and uploads. It passed 6 seeds, of about a minute each.
 `TestVisitsOfTheReleaseKeepTheirFiles` upgrades a lab of 8d213c5 with 26 visits. It needs that binary, so CI does not run it.
+
+## Concurrent uploads
+
+An emulator got its quota once, so each visit of a source could use all that was left. A session now lowers the quota when the owners report less, and keeps
+less uncommitted near a bound. Three uploads of 7 MiB under a bound of 8 stored 10.3 MiB. The rest was in transit, and an emulator cannot wait for a quota
+inside a command. Reserving each quota on the owners would be exact, but four idle connections would then take a source's whole default bound.

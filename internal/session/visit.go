@@ -155,7 +155,7 @@ func (m *Machine) admitInput(input protocol.Message) bool {
 	case v.token.phase == tokenDraining || !m.acquireToken():
 		return false
 	}
-	return m.log.isCurrent(v.status.Version) && v.status.QueuedSize < appendWindow
+	return m.log.isCurrent(v.status.Version) && v.status.QueuedSize < v.status.getAppendWindow()
 }
 
 // admitOutput reports whether the visit lets the attacker get the primary's next output now.
