@@ -92,7 +92,7 @@ Wrong guesses:
   112 to 140 s. An archive now announces itself, and the others change nothing: 17 s, of which 11 s are the logins, against 4.7 s on 8d213c5.
 
 `TestVisitsMatchTheirModel` does the same on a lab, with terminals, signal keys, SFTP and uploads. It passed 6 seeds, of about a minute each.
-`TestVisitsOfTheReleaseKeepTheirFiles` upgrades a lab of 8d213c5 with 26 visits. It needs that binary, so CI does not run it.
+`TestVisitsOfTheReleaseKeepTheirFiles` upgrades a lab of 8d213c5 with 26 visits. `make test-upgrade` builds that binary from the history, and CI runs it.
 
 ## Concurrent uploads
 
