@@ -14,7 +14,7 @@ func (h *harness) GetStatus() VisitStatus { return h.visitStatus }
 
 func (h *harness) AdmitOutput() bool { return true }
 
-func (h *harness) HasFreeSlot() bool { return true }
+func (h *harness) HasFreeSlot() bool { return !h.lacksFreeSlot }
 
 func (h *harness) PinDecoy(_ string, isLogged bool) bool {
 	h.visitStatus.HasUnloggedWrites = h.visitStatus.HasUnloggedWrites || !isLogged

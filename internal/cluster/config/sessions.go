@@ -26,6 +26,9 @@ type Sessions struct {
 	// LeaseGracePeriod is how long a slot waits for a proxy, agent or decoy host
 	// that is paused or cut off. It takes effect when a proxy or agent starts.
 	LeaseGracePeriod time.Duration `yaml:"lease_grace_period,omitempty"`
+	// FailoverTimeout is how long a decoy's host may leave a probe unanswered before the sessions
+	// that wait for it are replayed elsewhere. It takes effect when a proxy starts.
+	FailoverTimeout time.Duration `yaml:"failover_timeout,omitempty"`
 	// DisableTakeover stops the checkpoints from which a proxy continues a lost
 	// one's sessions. It saves a few percent of a proxy's CPU time, and all of those
 	// sessions are reset instead. Set it only to measure that; see journal/takeover.md.
@@ -46,6 +49,7 @@ func (s *Sessions) validate(v validator) {
 	applyPositiveDefault(v, "source_connection_limit", &s.SourceConnectionLimit, max(s.ConnectionLimit, 1))
 	applyPositiveDefault(v, "transcript_limit_mib", &s.TranscriptLimitMiB, 1024)
 	applyPositiveDefault(v, "transcript_total_mib", &s.TranscriptTotalMiB, 8*max(s.TranscriptLimitMiB, 1024))
+	applyPositiveDefault(v, "failover_timeout", &s.FailoverTimeout, 300*time.Millisecond)
 	applyPositiveDefault(v, "lease_grace_period", &s.LeaseGracePeriod, 30*time.Second)
 	s.AckGate.validate(v.selectPath("ack_gate"))
 }
