@@ -16,9 +16,11 @@ version took delivery times, so it replayed the delay of votes, which the simula
 blocked, at the first sleep of a command and after each margin. The first version missed programs that waited for an intercepted system
 call, in 9 of 60 runs. A slot with a real sshd answers barriers too.
 
-**Open.** On your own machines the margins remain a heuristic: one that is over 100 ms slower on a silent write (2 s after a sleep) can
-still reorder it. This needs a session that found no slot, or a program that blocks on stdin. After such an overlap the
-[state check](../state-check.md) compares the machine's files, so a reordering costs only the handoff, unless the late write follows that check too. SSH reports nothing between a silent command's
+**Fix for your own machines.** They answer no barrier. Before an input that overlaps or interrupts a command with an expected write, the agent now repeats the
+[state check](../state-check.md) until the files match, for up to 5 s. Each check costs a login. After one timeout it waits no more, since the machine may be ahead of the emulator instead.
+
+**Open.** A machine that is slower than that, or a write that the check cannot see, such as a `chmod`, can still be reordered. This needs a session that found no slot, or a program
+that blocks on stdin. The check before the promotion then costs only the handoff, unless the late write follows it too. SSH reports nothing between a silent command's
 start and its end, and no finite margin suffices. Waiting for that end would never hand off `echo > f; sleep 600`. Not tried: polling `/proc` through a
 second channel, which would put programs that the attacker never ran into that machine's process list, PIDs and logs.
 `TestKnownIssueOfASlowMachineWithoutBarriers` shows it.
@@ -26,6 +28,6 @@ second channel, which would put programs that the attacker never ran into that m
 **Test.** `TestReplayKeepsTheOrderAndTheRefusalsOfWrites`, `TestSchedules`,
 `TestReplayGivesASilentWriteItsTime`, `TestPromotionWaitsForASilentWrite`, `TestReplayedInputFollowsTheTextBeforeIt`,
 `TestSlowSlotDelaysTheInputThatFollowsASilentWrite`, `TestBarrierFollowsTheSilentWriteOfABusyProgram`,
-`TestRealOpenSSHAnswersBarriers`.
+`TestRealOpenSSHAnswersBarriers`, `TestInputWaitsForTheSilentWriteOfASlowExternalMachine`.
 
-**Second reader** (a model, by reading). Not agreed. The delta now says what a silent write does, and the state check already runs a script on a second connection. Left to try: repeat that check before the later input, until the write has appeared or the hold ends. Agreed only for a write that changes nothing that the check can see.
+**Second reader** (a model, by reading). Proposed the repeated check, and agreed that a write stays which changes nothing that the check can see.

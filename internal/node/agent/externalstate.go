@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/emulator/shell/probe"
 	"decoysplice/internal/decoy/statedelta/script"
@@ -18,6 +20,9 @@ import (
 
 // pendingSizeLimit bounds the deltas, and the checks, that one session keeps in memory.
 const pendingSizeLimit = 8 << 20
+
+// writeTimeout bounds the wait for the expected writes of a running command, which are checked every writePollInterval.
+const writeTimeout, writePollInterval = 5 * time.Second, 50 * time.Millisecond
 
 var errNoRendering = errors.New("the delta is from before the persona had an external machine")
 
@@ -35,6 +40,10 @@ type externalState struct {
 	checks    [][]byte
 	checkSize int
 	timing    replayTiming
+	// checkFiles is describeDifference.
+	checkFiles func() (difference string, err error)
+	// hasMissedWrite is set after a writeTimeout. The machine may be ahead of the emulator instead.
+	hasMissedWrite bool
 }
 
 type renderedDelta struct {
@@ -43,15 +52,16 @@ type renderedDelta struct {
 }
 
 func (b *externalBackend) addState(session protocol.Conn, request link.OpenRequest) protocol.Conn {
-	return &externalState{MergedConn: decoy.NewMergedConn(session), backend: b, request: request}
+	s := &externalState{MergedConn: decoy.NewMergedConn(session), backend: b, request: request}
+	s.checkFiles = s.describeDifference
+	return s
 }
 
 // Write defers deltas until another input, since each batch costs a connection.
 func (s *externalState) Write(inputs ...protocol.Message) error {
-	for _, input := range inputs {
-		s.timing.observeInput(input)
+	needsHandling := func(input protocol.Message) bool {
+		return input.IsStateMessage() || len(s.pending) > 0 || s.request.Binding.Protocol == "ssh" && (input.Has(protocol.Submit) || isSignal(input))
 	}
-	needsHandling := func(input protocol.Message) bool { return input.IsStateMessage() || len(s.pending) > 0 }
 	return s.WriteExcept(inputs, needsHandling, s.handleInput)
 }
 
@@ -72,13 +82,25 @@ func (s *externalState) handleInput(input protocol.Message) error {
 		return err
 	}
 	if input.Kind != protocol.KindStateCheck {
+		if s.timing.observeInput(input) {
+			s.waitForWrites()
+		}
 		return s.Conn.Write(input)
 	}
-	difference, err := s.describeDifference()
+	difference, err := s.checkFiles()
 	if err == nil {
 		s.AddOutputs(protocol.NewStateVerdict(difference))
 	}
 	return err
+}
+
+// waitForWrites stands in for the barrier that an external machine lacks. The state check decides after an error or a timeout.
+func (s *externalState) waitForWrites() {
+	for deadline := time.Now().Add(writeTimeout); !s.hasMissedWrite; s.hasMissedWrite = time.Now().After(deadline) {
+		if difference, err := s.checkFiles(); difference == "" || err != nil || !sleep.For(s.GetContext(), writePollInterval) {
+			return
+		}
+	}
 }
 
 func (s *externalState) addDelta(input protocol.Message) error {
@@ -91,8 +113,9 @@ func (s *externalState) addDelta(input protocol.Message) error {
 	case err != nil:
 		return err
 	case input.IsExpectedDelta():
-		if rendering != nil {
+		if rendering != nil && len(rendering.Check) > 0 {
 			s.addCheck(rendering.Check)
+			s.timing.observeExpectedWrite()
 		}
 		return nil
 	case rendering == nil:

@@ -3,13 +3,17 @@ package agent
 import (
 	"bytes"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"
 	emulator "decoysplice/internal/decoy/emulator/modbus"
 	server "decoysplice/internal/decoy/full/server/modbus"
+	"decoysplice/internal/link"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/modbus"
@@ -95,5 +99,45 @@ func TestOnlyInterruptsAndOverlapsNeedACheckOfAnExternalMachine(t *testing.T) {
 		if timing.canChangeFiles() != test.needsCheck {
 			t.Errorf("%s: a check is expected: %t", name, test.needsCheck)
 		}
+	}
+}
+
+// timedConn records when each input has reached the machine.
+type timedConn struct {
+	protocol.Conn
+	times []time.Time
+}
+
+func (c *timedConn) Write(inputs ...protocol.Message) error {
+	c.times = append(c.times, slices.Repeat([]time.Time{time.Now()}, len(inputs))...)
+	return nil
+}
+
+func TestInputWaitsForTheSilentWriteOfASlowExternalMachine(t *testing.T) {
+	newCommand := func(channel uint32) protocol.Message {
+		return protocol.Message{Channel: channel, Kind: shell.KindExec, Flags: protocol.Submit}
+	}
+	write := protocol.NewExpectedDelta(protocol.Rendering{Check: []byte("expect_file /f")}.Prepend(nil))
+	for name, test := range map[string]struct {
+		inputs              []protocol.Message
+		writeTime, expected time.Duration
+	}{
+		"an overlap":       {[]protocol.Message{newCommand(1), write, newCommand(2)}, time.Second, time.Second},
+		"a signal":         {[]protocol.Message{newCommand(1), write, {Channel: 1, Kind: shell.KindSignal}}, time.Second, time.Second},
+		"no write":         {[]protocol.Message{newCommand(1), newCommand(2)}, time.Second, 0},
+		"the same channel": {[]protocol.Message{newCommand(1), write, newCommand(1)}, time.Second, 0},
+		"another state":    {[]protocol.Message{newCommand(1), write, newCommand(2), write, newCommand(3)}, time.Hour, writeTimeout + writePollInterval},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			machine, startTime := &timedConn{}, time.Now()
+			conn := new(externalBackend).addState(machine, link.OpenRequest{Binding: protocol.Binding{Protocol: "ssh"}}).(*externalState)
+			conn.checkFiles = func() (string, error) {
+				return map[bool]string{true: "/f is missing"}[time.Since(startTime) < test.writeTime], nil
+			}
+			testenv.RequireNoError(t, conn.Write(test.inputs...))
+			if delay := machine.times[len(machine.times)-1].Sub(startTime); delay != test.expected {
+				t.Errorf("%s: the last input was delayed by %v, expected %v", name, delay, test.expected)
+			}
+		})
 	}
 }
