@@ -14,5 +14,6 @@ State: open
 | `userxattr,index=on` | Mounted, "falling back to index=off", and the link is split |
 
 - **Not tried:** a mount by the host's root. Every copy-up of an attacker would then run with that root's credentials, and process 1 could no longer read the `trusted.*` attributes that an archive needs, which it writes by itself after its host's crash. A whole machine's process 1 is the real root, so it could have both options, with another archive format.
+- **Rejected on paper:** copying the directory up when `rename` is intercepted. It has to be removed and made again, so open files and working directories would stay in the old one, a recording would report each file, and `/usr` exceeds a slot's disk.
 - **Test:** `TestKnownIssueOfARenameOfADirectoryOfTheImage`.
 - **Second reader** (a model, by reading): Agreed for the options of an overlay in a user namespace, but not that no fix exists. Left to try: the mount by root above, or [intercepting](../intercepted-calls.md) `rename` to copy the directory up first, at a cost for every rename. The latter would not cover hard links.
