@@ -23,7 +23,7 @@ import (
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{Use: "export", Short: "Write sessions in the formats of other tools"}
 	command.AddCommand(newExportCowrieCommand(), newExportSTIXCommand(), newExportAsciicastCommand(), newExportPcapngCommand(), newExportFilesCommand(),
-		newExportWireCommand(), newExportWebhookCommand())
+		newExportWireCommand(), newExportBundleCommand(), newExportWebhookCommand())
 	return command
 }
 
@@ -123,6 +123,21 @@ func newExportWireCommand() *cobra.Command {
 	return command
 }
 
+func newExportBundleCommand() *cobra.Command {
+	command := &cobra.Command{Use: "bundle ID", Short: "Write the whole visit of a session as a ZIP file with a SHA-256 manifest", Args: cobra.ExactArgs(1)}
+	writeOutput := addOutputFlag(command)
+	setIndexAction(command, func(ctx context.Context, log *indexedLog, arguments []string) error {
+		summary, err := log.resolveSession(ctx, arguments[0])
+		if err := cmp.Or(refuseTerminal(command), err); err != nil {
+			return err
+		}
+		return writeOutput(func(output io.Writer) error {
+			return export.WriteVisitBundle(ctx, output, log.Index, summary.ID, log.openSession)
+		})
+	})
+	return command
+}
+
 func refuseTerminal(command *cobra.Command) error {
 	if !command.Flags().Changed("output") && isTerminal(command.OutOrStdout()) {
 		return fmt.Errorf("a %s file holds attackers' raw bytes; pass --output or redirect standard output", command.Name())
@@ -137,7 +152,7 @@ func newExportPcapngCommand() *cobra.Command {
 		if err := refuseTerminal(command); err != nil {
 			return err
 		}
-		visitSessions, err := log.selectSessions(ctx, filters, arguments, filters.getFileHash() != "")
+		visitSessions, err := log.selectSessions(ctx, filters, arguments, false)
 		if err != nil {
 			return err
 		}
@@ -212,7 +227,7 @@ func (l *indexedLog) selectSessions(ctx context.Context, filters filterFlags, pr
 		err = errors.New("pass either session IDs or filters")
 	}
 	if err == nil {
-		err = l.catchUp(ctx, withFiles)
+		err = l.catchUp(ctx, withFiles || filter.UsesUploads())
 	}
 	named := make([]index.Summary, len(prefixes))
 	for prefixIndex := 0; err == nil && prefixIndex < len(prefixes); prefixIndex++ {

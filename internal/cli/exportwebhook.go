@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,10 +14,11 @@ import (
 func newExportWebhookCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "webhook --url-file FILE --checkpoint FILE", Args: cobra.NoArgs,
-		Short: "Post the escalations and new download URLs of matching sessions, until interrupted",
+		Short: "Post the escalations, alerts and new download URLs of matching sessions, until interrupted",
 	}
 	filters := addFilterFlags(command)
-	urlPath := command.Flags().String("url-file", "", "`file` with the URL to post to")
+	urlPath := command.Flags().String("url-file", "", "`file` with the URL to post to, and a further line for each secret header")
+	headers := command.Flags().StringArray("header", nil, "add this `header`, written as 'NAME: VALUE' (repeatable)")
 	checkpointPath := command.Flags().String("checkpoint", "", "`file` that records what has been delivered; a new one starts at the end of the log")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("url-file"), command.MarkFlagRequired("checkpoint")))
 	setIndexAction(command, func(ctx context.Context, log *indexedLog, _ []string) error {
@@ -29,10 +31,11 @@ func newExportWebhookCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		sender, err := webhook.Open(endpoint, *checkpointPath, position)
+		sender, err := webhook.Open(strings.Join(append([]string{endpoint}, *headers...), "\n"), *checkpointPath, position)
 		if err != nil {
 			return err
 		}
+		sender.Filter = filter
 		command.PrintErrln("Following the capture log; press Ctrl-C to stop.")
 		err = log.readFeed(ctx, filter, sender.GetPosition(), feedOptions{follow: true, stopsAtLoss: true}, func(page index.FeedPage) error { return sender.SendPage(ctx, page) })
 		if errors.Is(err, context.Canceled) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,7 +20,13 @@ type filterFlags struct{ set *pflag.FlagSet }
 func addFilterFlags(command *cobra.Command) filterFlags {
 	command.Flags().SortFlags = false
 	for _, criterion := range index.Criteria {
-		command.Flags().String(criterion.Name, "", criterion.Usage)
+		if criterion.Name == index.ExclusionName {
+			command.Flags().StringArray(criterion.Name, nil, criterion.Usage)
+			continue
+		}
+		if command.Flags().String(criterion.Name, "", criterion.Usage); slices.Contains(index.SwitchNames, criterion.Name) {
+			command.Flags().Lookup(criterion.Name).NoOptDefVal = "yes"
+		}
 	}
 	return filterFlags{set: command.Flags()}
 }
@@ -27,7 +34,10 @@ func addFilterFlags(command *cobra.Command) filterFlags {
 func (f filterFlags) getValues() url.Values {
 	values := url.Values{}
 	for _, criterion := range index.Criteria {
-		if flag := f.set.Lookup(criterion.Name); flag.Changed {
+		flag := f.set.Lookup(criterion.Name)
+		if repeated, isRepeatable := flag.Value.(pflag.SliceValue); isRepeatable && flag.Changed {
+			values[flag.Name] = repeated.GetSlice()
+		} else if flag.Changed {
 			values.Set(flag.Name, flag.Value.String())
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -34,6 +35,7 @@ type indexedLog struct {
 type indexFlags struct {
 	*logFlags
 	indexDirectory string
+	mmdbPaths      []string
 	rebuild        bool
 }
 
@@ -42,6 +44,7 @@ type indexFlags struct {
 func setIndexAction(command *cobra.Command, run func(ctx context.Context, log *indexedLog, arguments []string) error) *indexFlags {
 	flags := &indexFlags{logFlags: addLogFlags(command)}
 	command.Flags().StringVar(&flags.indexDirectory, "index", "", "`directory` of the session index (default: in the lab, or in the user's cache)")
+	command.Flags().StringArrayVar(&flags.mmdbPaths, "mmdb", nil, "MMDB `file` with ASNs or countries (repeatable; default: *.mmdb beside the deployment file)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		log, err := flags.openIndexedLog()
 		if err != nil {
@@ -77,7 +80,20 @@ func (f *indexFlags) openIndexedLog() (*indexedLog, error) {
 	}
 	opened.Retention = deployment.Storage.Retention
 	opened.Protocols = slices.Sorted(maps.Keys(adapters.New(deployment.Protocols)))
+	opened.Personas, opened.ReturnTTL, opened.GeographyPaths = slices.Sorted(maps.Keys(deployment.Personas)), deployment.ReturnTTL, f.listMMDBPaths(deployment)
 	return &indexedLog{Index: opened, flags: f.logFlags, log: log}, nil
+}
+
+func (f *indexFlags) listMMDBPaths(deployment *config.Deployment) (paths []string) {
+	if len(f.mmdbPaths) > 0 {
+		return f.mmdbPaths
+	}
+	directory := filepath.Dir(deployment.Path)
+	names, _ := fs.Glob(os.DirFS(directory), "*.mmdb") // The pattern is valid.
+	for _, name := range names {
+		paths = append(paths, filepath.Join(directory, name))
+	}
+	return paths
 }
 
 func (f *indexFlags) getIndexDirectory(deployment *config.Deployment) (string, error) {

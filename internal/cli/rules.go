@@ -14,7 +14,7 @@ import (
 
 func newRulesCommand() *cobra.Command {
 	command := &cobra.Command{Use: "rules", Short: "Work with rules and field declarations"}
-	command.AddCommand(newRulesTestCommand(), newRulesApplyCommand())
+	command.AddCommand(newRulesTestCommand(), newRulesApplyCommand(), newRulesBacktestCommand())
 	return command
 }
 

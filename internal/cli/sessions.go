@@ -11,7 +11,7 @@ import (
 
 func newSessionsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "sessions", Short: "Search, read and replay sessions"}
-	command.AddCommand(newSessionsListCommand(), newSessionsShowCommand(), newSessionsTailCommand(),
+	command.AddCommand(newSessionsCampaignsCommand(), newSessionsPayloadsCommand(), newSessionsListCommand(), newSessionsShowCommand(), newSessionsTailCommand(),
 		newSessionsReplayCommand(), newSessionsTopCommand(), newSessionsAbortsCommand(), newSessionsEscalateCommand(), newSessionsIndexCommand())
 	return command
 }

@@ -34,7 +34,7 @@ func newSessionsListCommand() *cobra.Command {
 	setIndexAction(command, func(ctx context.Context, log *indexedLog, _ []string) error {
 		filter, err := filters.parseFilter()
 		if err == nil {
-			err = log.catchUp(ctx, filters.getFileHash() != "")
+			err = log.catchUp(ctx, filter.UsesUploads())
 		}
 		if err != nil {
 			return err

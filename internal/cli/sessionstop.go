@@ -13,7 +13,7 @@ import (
 
 func newSessionsTopCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "top FIELD", Short: "List the most frequent sources, credentials, commands or files", Args: cobra.ExactArgs(1),
+		Use: "top FIELD", Short: "List the most frequent sources, credentials, commands, files, fingerprints or URLs", Args: cobra.ExactArgs(1),
 		Long:      "List the values that the most matching sessions have. FIELD is one of:\n" + strings.Join(index.ListRankedFields(), ", ") + ".",
 		Example:   "  decoysplice sessions top password --since 24h --protocol ssh",
 		ValidArgs: index.ListRankedFields(),
@@ -25,7 +25,7 @@ func newSessionsTopCommand() *cobra.Command {
 		field := arguments[0]
 		filter, err := filters.parseFilter()
 		if err == nil {
-			err = log.catchUp(ctx, field == "file-hash" || filters.getFileHash() != "")
+			err = log.catchUp(ctx, strings.HasSuffix(field, "-hash") || filter.UsesUploads())
 		}
 		if err != nil {
 			return err
@@ -39,7 +39,7 @@ func newSessionsTopCommand() *cobra.Command {
 		}
 		rows := [][]any{{"SESSIONS", "SHARE", strings.ToUpper(field)}}
 		for _, value := range ranking.Values {
-			rows = append(rows, []any{value.SessionCount, fmt.Sprintf("%.1f%%", 100*float64(value.SessionCount)/float64(ranking.SessionCount)), sanitize.Escape(value.Value)})
+			rows = append(rows, []any{value.SessionCount, fmt.Sprintf("%.1f%%", 100*float64(value.SessionCount)/float64(ranking.SessionCount)), sanitize.Escape(strings.TrimSuffix(value.Value+" "+value.Label, " "))})
 		}
 		return printTables(command.OutOrStdout(), rows, [][]any{{"Matching sessions:", ranking.SessionCount}})
 	})

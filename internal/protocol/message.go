@@ -132,6 +132,11 @@ func (m Message) Has(flags Flags) bool { return m.Flags&flags != 0 }
 // IsRefusal reports whether the output m says that its input failed with no effect.
 func (m Message) IsRefusal() bool { return m.Has(Unsupported) && !m.Has(Approximate) }
 
+// IsKeystroke reports whether the input m is one printable key that a terminal has sent by itself.
+func (m Message) IsKeystroke() bool {
+	return m.Has(Interactive) && !m.Has(Submit) && len(m.Data) == 1 && m.Data[0] >= ' '
+}
+
 // ExpectsBoundary reports whether the input m is a complete line of a Script.
 func (m Message) ExpectsBoundary() bool {
 	return m.Has(Script) && len(m.Data) > 0 && m.Data[len(m.Data)-1] == '\n'

@@ -36,7 +36,7 @@ const (
 func (m *Machine) IsClosed() bool { return m.closeReason != "" }
 
 // jobTrigger hands off a session that leaves a background job. A delta would lack its directory and environment.
-var jobTrigger = &rules.Trigger{Rule: "background job", HoldTimeout: rules.DefaultHoldTimeout}
+var jobTrigger = &rules.Trigger{Rule: rules.CauseBackgroundJob, HoldTimeout: rules.DefaultHoldTimeout}
 
 // requestClose is beginClose after an attempt to move running jobs to a slot, where later connections see them.
 func (m *Machine) requestClose(reason string) {

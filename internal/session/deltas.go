@@ -23,7 +23,7 @@ const (
 )
 
 // quotaTrigger hands off a session before its emulator has to report a full disk.
-var quotaTrigger = &rules.Trigger{Rule: "visit quota", HoldTimeout: rules.DefaultHoldTimeout}
+var quotaTrigger = &rules.Trigger{Rule: rules.CauseVisitQuota, HoldTimeout: rules.DefaultHoldTimeout}
 
 var errNoDeltas = errors.New("a third-party decoy cannot apply the visit's deltas")
 

@@ -184,7 +184,7 @@ func (m *Machine) inspectOutput(x *exchange, output protocol.Message) {
 	trigger := m.rules.InspectOutput(output)
 	if trigger == nil && isUnsupported && m.handoff.phase.isPending() {
 		// The rules do not escalate for it, but a target is already on its way.
-		trigger = &rules.Trigger{Rule: "unsupported input"}
+		trigger = &rules.Trigger{Rule: rules.CauseUnsupported}
 	}
 	if trigger == nil {
 		return

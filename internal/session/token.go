@@ -14,7 +14,7 @@ import (
 const lateYieldTimeout = 10 * time.Second
 
 // visitTrigger hands off a session whose visit has a second connection.
-var visitTrigger = &rules.Trigger{Rule: "visit", HoldTimeout: rules.DefaultHoldTimeout}
+var visitTrigger = &rules.Trigger{Rule: rules.CauseVisit, HoldTimeout: rules.DefaultHoldTimeout}
 
 // ReleaseKind says how a session that passes on the token could reach a slot.
 type ReleaseKind uint8

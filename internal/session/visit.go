@@ -56,7 +56,7 @@ type VisitStatus struct {
 }
 
 // transcriptTrigger hands off a session before it is pinned.
-var transcriptTrigger = &rules.Trigger{Rule: "transcript limit", HoldTimeout: rules.DefaultHoldTimeout}
+var transcriptTrigger = &rules.Trigger{Rule: rules.CauseTranscriptLimit, HoldTimeout: rules.DefaultHoldTimeout}
 
 // visitState is what a session shares with other connections of its attacker.
 type visitState struct {

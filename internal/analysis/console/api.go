@@ -2,6 +2,7 @@ package console
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -23,6 +24,9 @@ func (s *server) newAPI() *http.ServeMux {
 	mux := http.NewServeMux()
 	for pattern, handler := range map[string]func(*http.Request) (any, error){
 		"GET /api/v1/overview":                s.getOverview,
+		"GET /api/v1/health":                  func(*http.Request) (any, error) { return s.health.addToStatistics(index.Statistics{}), nil },
+		"GET /api/v1/campaigns":               s.listCampaigns,
+		"GET /api/v1/payloads":                s.listPayloads,
 		"GET /api/v1/aborts":                  s.groupAborts,
 		"GET /api/v1/top/{field}":             s.rankValues,
 		"GET /api/v1/sessions":                s.searchSessions,
@@ -40,6 +44,7 @@ func (s *server) newAPI() *http.ServeMux {
 		})
 	}
 	mux.HandleFunc("GET /api/v1/sessions/{id}/export/{format}", s.serveExport)
+	mux.HandleFunc("POST /api/v1/backtest", s.runBacktest)
 	return mux
 }
 
@@ -78,17 +83,18 @@ func (s *server) groupAborts(request *http.Request) (any, error) {
 
 func escapeSummary(summary index.Summary) index.Summary {
 	summary.User, summary.FirstCommand = sanitize.Escape(summary.User), sanitize.Escape(summary.FirstCommand)
-	summary.RejectedUser = sanitize.Escape(summary.RejectedUser)
+	summary.RejectedUser, summary.HASSH, summary.JA4 = sanitize.Escape(summary.RejectedUser), sanitize.Escape(summary.HASSH), sanitize.Escape(summary.JA4)
 	return summary
 }
 
-func (s *server) parseFilter(request *http.Request) (index.Filter, error) {
+// parseFilter also accepts the parameters ownNames, which it ignores.
+func (s *server) parseFilter(request *http.Request, ownNames ...string) (index.Filter, error) {
 	var names []string
 	for _, criterion := range index.Criteria {
 		names = append(names, criterion.Name)
 	}
 	for name := range request.URL.Query() {
-		if name != "after" && !slices.Contains(names, name) {
+		if name != "after" && !slices.Contains(ownNames, name) && !slices.Contains(names, name) {
 			return index.Filter{}, fmt.Errorf("the filter is %.80q, expected one of %s", name, strings.Join(names, ", "))
 		}
 	}
@@ -104,9 +110,12 @@ func (s *server) rankValues(request *http.Request) (any, error) {
 	}
 	ranking, err := s.Index.RankValues(request.Context(), filter, field, rankingSize)
 	values := []map[string]any{}
+	if errors.Is(err, index.ErrNoGeography) {
+		return map[string]any{"values": values, "hint": err.Error(), "freshness": freshness}, nil
+	}
 	for _, ranked := range ranking.Values {
 		criterion, value := ranked.FormatCriterion(field)
-		values = append(values, map[string]any{"criterion": criterion, "value": value, "session_count": ranked.SessionCount})
+		values = append(values, map[string]any{"criterion": criterion, "value": value, "label": sanitize.Escape(ranked.Label), "session_count": ranked.SessionCount})
 	}
 	return map[string]any{"session_count": ranking.SessionCount, "values": values, "freshness": freshness}, err
 }

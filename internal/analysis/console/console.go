@@ -96,7 +96,7 @@ func writeError(response http.ResponseWriter, err error) {
 	status := http.StatusInternalServerError
 	if errors.Is(err, index.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
 		status = http.StatusNotFound
-	} else if errors.As(err, &requestError{}) || errors.Is(err, index.ErrAmbiguous) {
+	} else if errors.As(err, &requestError{}) || errors.Is(err, index.ErrAmbiguous) || errors.Is(err, index.ErrNoGeography) {
 		status = http.StatusBadRequest
 	}
 	http.Error(response, sanitize.EscapeLines(err.Error()), status)

@@ -3,6 +3,8 @@ package console
 import (
 	"bufio"
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"net/http"
@@ -42,11 +44,15 @@ func (s *server) exportSession(output io.Writer, request *http.Request) error {
 		session.IsAbridged = request.URL.Query().Has("abridged")
 		return export.WriteAsciicast(ctx, output, session)
 	case "pcapng":
-		packets, err := export.NewPacketWriter(output)
-		if err != nil {
-			return err
+		return export.WritePcapng(ctx, output, session)
+	case "bundle":
+		return export.WriteVisitBundle(ctx, output, s.Index, summary.ID, s.OpenSession)
+	case "payload":
+		hash := request.URL.Query().Get("sha256")
+		if digest, err := hex.DecodeString(hash); err != nil || len(digest) != sha256.Size {
+			return requestError{fmt.Errorf("sha256 is %.80q, expected 64 hexadecimal digits", hash)}
 		}
-		return cmp.Or(packets.WriteSession(ctx, session), packets.Flush())
+		return export.WritePayload(ctx, output, session, hash)
 	case "wire":
 		return export.WriteWire(ctx, output, session)
 	case "file":
@@ -56,6 +62,6 @@ func (s *server) exportSession(output io.Writer, request *http.Request) error {
 		}
 		return export.WriteFile(ctx, output, session, number)
 	default:
-		return requestError{fmt.Errorf("format is %.80q, expected cast, pcapng, wire or file", format)}
+		return requestError{fmt.Errorf("format is %.80q, expected cast, pcapng, wire, bundle, file or payload", format)}
 	}
 }

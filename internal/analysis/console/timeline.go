@@ -14,7 +14,6 @@ import (
 	"decoysplice/internal/analysis/dissect"
 	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/analysis/sanitize"
-	"decoysplice/internal/analysis/upload"
 	"decoysplice/internal/analysis/view"
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/protocol/event"
@@ -29,20 +28,29 @@ const (
 )
 
 // landmarkKinds lists the items to which a session's page links, besides its aborts and its handoff.
-var landmarkKinds = []string{event.HandoffBegin{}.EventName(), view.KindUpload, view.KindGap}
+var landmarkKinds = []string{event.HandoffBegin{}.EventName(), event.RuleMatch{}.EventName(), view.KindUpload, view.KindGap}
 
 // timelineItem is a view.Item for display.
 type timelineItem struct {
 	view.Item
 	Mark string `json:"mark"`
+	// File replaces that of view.Item.
+	File *timelineFile `json:"file,omitempty"`
 	// Index counts the session's items from 0, and Page its pages from 1.
 	Index int `json:"index"`
 	Page  int `json:"page"`
 }
 
+// timelineFile names a download. A written file has no Number.
+type timelineFile struct {
+	Number *int   `json:"number,omitempty"`
+	SHA256 string `json:"sha256"`
+}
+
 // timelinePage is one page of a session.
 type timelinePage struct {
 	Summary index.Summary `json:"summary"`
+	Pivots  []index.Pivot `json:"pivots"`
 	// Page is the requested page, or the last one if there are fewer.
 	Page      int             `json:"page"`
 	PageCount int             `json:"page_count"`
@@ -76,6 +84,12 @@ func (s *server) getSession(request *http.Request) (any, error) {
 	summary, err := s.Index.FindSession(request.Context(), request.PathValue("id"))
 	if err != nil {
 		return nil, err
+	}
+	if page.Pivots, err = s.Index.ListPivots(request.Context(), summary.ID); err != nil {
+		return nil, err
+	}
+	for position, pivot := range page.Pivots {
+		page.Pivots[position].Value, page.Pivots[position].Label = sanitize.Escape(pivot.Value), sanitize.Escape(pivot.Label)
 	}
 	session := s.OpenSession(summary)
 	session.IsAbridged = !query.Has("full")
@@ -128,8 +142,11 @@ func (p *timelinePage) escapeItem(item view.Item) timelineItem {
 			item.Cells[cellIndex] = new(sanitize.Escape(*cell))
 		}
 	}
+	var file *timelineFile
 	if item.File != nil {
-		item.File = &upload.File{Number: item.File.Number, SHA256: item.File.SHA256}
+		file = &timelineFile{Number: &item.File.Number, SHA256: item.File.SHA256}
+	} else if item.WrittenHash != "" {
+		file = &timelineFile{SHA256: sanitize.Escape(item.WrittenHash)}
 	}
-	return timelineItem{Item: item, Mark: item.GetMark(), Index: p.itemCount, Page: p.PageCount}
+	return timelineItem{Item: item, File: file, Mark: item.GetMark(), Index: p.itemCount, Page: p.PageCount}
 }

@@ -18,6 +18,78 @@ interface Summary {
   login_count?: number;
   command_count?: number;
   first_command?: string;
+  typed?: boolean;
+}
+
+interface Pivot {
+  field: string;
+  value: string;
+  label?: string;
+}
+
+interface Listing<Row> {
+  rows: Row[];
+  total_count: number;
+  freshness: Freshness;
+}
+
+interface Occurrence {
+  session_count: number;
+  first_time: string;
+  last_time: string;
+  example: string;
+}
+
+interface Content {
+  sha256: string;
+  name: string;
+  size: number;
+  type: string;
+}
+
+interface Payload extends Content, Occurrence {
+  ran: boolean;
+}
+
+interface Campaign extends Occurrence {
+  campaign: string;
+  protocol: string;
+  open_count: number;
+  source_count: number;
+  sources: { value: string; session_count: number }[];
+  payload_count: number;
+  payloads: Content[];
+  commands: string[];
+}
+
+interface BacktestResult {
+  rule: string;
+  protocol: string;
+  action: string;
+  hit_count: number;
+  session_count: number;
+  escalation_count: number;
+  recorded_escalation_count: number;
+  escalation_change: number;
+  tag_count: number;
+  limited_count: number;
+  examples: { session: string; command: string }[];
+}
+
+interface BacktestLine {
+  done_count: number;
+  total_count: number;
+  results?: BacktestResult[];
+  failure?: string;
+}
+
+interface FilterField {
+  name: string;
+  label: string;
+  hint?: string;
+  choices?: string[];
+  /** The label of the choice without a value. */
+  emptyLabel?: string;
 }
 
 interface Freshness {
@@ -40,7 +112,8 @@ interface TimelineItem {
   text: string;
   diff?: string;
   cells?: (string | null)[];
-  file?: { number: number; sha256: string };
+  /** A written file has no number. */
+  file?: { number?: number; sha256: string };
   mark: string;
   index: number;
   page: number;
@@ -48,6 +121,7 @@ interface TimelineItem {
 
 interface SessionDetails {
   summary: Summary;
+  pivots: Pivot[];
   items: TimelineItem[];
   landmarks: TimelineItem[];
   page: number;
@@ -102,7 +176,9 @@ interface AbortGroup {
 
 interface Ranking {
   session_count: number;
-  values: { criterion: string; value: string; session_count: number }[];
+  values: { criterion: string; value: string; label: string; session_count: number }[];
+  /** Says why the field cannot be ranked. */
+  hint?: string;
   freshness: Freshness;
 }
 

@@ -56,7 +56,7 @@ func (b *Bundle) AddItem(item index.FeedItem) error {
 		}
 		b.addSighting(item.Time, "Source address", objectType+":value", address.String())
 	}
-	for _, url := range FindURLs(item) {
+	for _, url := range item.FindURLs() {
 		b.addSighting(item.Time, "Requested URL", "url:value", url)
 	}
 	if item.File != nil && !item.File.Partial {

@@ -3,11 +3,13 @@ package export
 import (
 	"bytes"
 	"encoding/json"
+	"strings"
 	"testing"
 	"time"
 
 	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/protocol/event"
 )
 
 // exportDays exports one URL that was seen on each of days.
@@ -54,5 +56,15 @@ func TestSightingWithMoreEventsIsTheNewerVersion(t *testing.T) {
 	_, complete := exportDays(t, 1, 2, 3)
 	if complete["id"] != filtered["id"] || complete["modified"].(string) <= filtered["modified"].(string) {
 		t.Errorf("the sighting is %v, expected a newer version of %v", complete, filtered)
+	}
+}
+
+func TestSinkholedURLIsOneSTIXLiteral(t *testing.T) {
+	var bundle Bundle
+	var output strings.Builder
+	testenv.RequireNoError(t, bundle.AddItem(index.FeedItem{Activity: index.Activity{Event: event.Egress{Protocol: "http", Detail: `GET http://a/b;c('\)`}}}))
+	testenv.RequireNoError(t, bundle.WriteJSON(&output))
+	if expected := `"[url:value = 'http://a/b;c(\\'\\\\)']"`; !strings.Contains(output.String(), expected) {
+		t.Errorf("the bundle lacks %s:\n%s", expected, &output)
 	}
 }

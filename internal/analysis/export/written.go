@@ -44,7 +44,7 @@ func SaveWrittenFiles(ctx context.Context, outputDirectory string, session view.
 			isSaved[key] = hash == details.SHA256
 			saved = append(saved, upload.File{
 				Session: session.ID, Number: len(uploads) + len(saved), Time: entry.Time.UTC(), Method: MethodWritten,
-				Name: details.Path, Size: int64(len(content)), SHA256: hash, Partial: hash != details.SHA256,
+				Name: details.Path, Size: int64(len(content)), SHA256: hash, Type: upload.DetectType(content), Partial: hash != details.SHA256,
 			})
 		}
 		return nil

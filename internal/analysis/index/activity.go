@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -36,6 +37,28 @@ type Activity struct {
 	Event   event.Event
 	Command string
 	File    *upload.File
+}
+
+// keystroke is the Event of an input with a single key.
+type keystroke struct{}
+
+func (keystroke) EventName() string { return "keystroke" }
+
+// requestedURLs is the part of an event.Egress that the index keeps for its session.
+type requestedURLs struct {
+	event.Origin
+	urls []string
+}
+
+func (requestedURLs) EventName() string { return "requested_urls" }
+
+// dropInternal removes the items that only the index uses.
+func dropInternal(items []FeedItem) []FeedItem {
+	return slices.DeleteFunc(items, func(item FeedItem) bool {
+		_, isKeystroke := item.Event.(keystroke)
+		_, isFileHead := item.Event.(event.FileData)
+		return isKeystroke || isFileHead
+	})
 }
 
 // chunk is a part of the log.
@@ -96,10 +119,15 @@ func decodeActivity(entry record.Record) (Activity, bool) {
 	activity := Activity{SessionID: entry.Session, Sequence: entry.Sequence, Epoch: entry.Epoch, Time: entry.Time.UTC()}
 	if entry.Type == record.Input {
 		input, err := entry.DecodeMessage()
+		if err == nil && input.IsKeystroke() {
+			activity.Event = keystroke{}
+			return activity, true
+		}
 		activity.Command = input.Command
 		return activity, err == nil && input.Command != "" && !protocol.HasGuessedCommand(input)
 	}
-	if name, _ := entry.SplitEvent(); name == (event.FileData{}).EventName() || name == (event.Message{}).EventName() {
+	name, encoded := entry.SplitEvent()
+	if name == (event.FileData{}).EventName() && !bytes.Contains(encoded, []byte(`"offset":0,`)) || name == (event.Message{}).EventName() {
 		return activity, false
 	}
 	var err error
@@ -108,6 +136,10 @@ func decodeActivity(entry record.Record) (Activity, bool) {
 	case event.Egress:
 		activity.SessionID, _ = entry.FindSubject()
 		return activity, !details.Replay
+	case event.FileData:
+		details.Data = bytes.Clone(details.Data[:min(len(details.Data), upload.HeadSize)])
+		activity.Event = details
+		activity.SessionID, _ = entry.FindSubject()
 	case event.Activity:
 		activity.SessionID, _ = entry.FindSubject()
 	case event.Command:

@@ -18,7 +18,7 @@ const (
 
 func (t *transaction) saveLongTexts(block int64, texts ...string) {
 	for _, text := range texts {
-		if len(text) >= sha256.Size && len(text) <= maxLongTextSize {
+		if len(text) >= sha256.Size && len(text) <= maxLongTextSize && t.isFirstSave("long_texts", block, text) {
 			digest := sha256.Sum256([]byte(text))
 			t.executeQuery(`INSERT INTO long_texts VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET block = ?2 WHERE block < ?2`, digest[:], block, []byte(text))
 		}
@@ -112,14 +112,11 @@ func scanCredentials(kind termKind) fieldScanner {
 	}
 }
 
-func (m *matcher) findPairMembers(block int64, kind termKind, value fieldValue) (members memberSet) {
+func (m *matcher) findPairMembers(block int64, kind termKind, value fieldValue) memberSet {
 	digest := hashText(value.text)
 	if parsed, _ := parseDigest(value.text); value.isDigest {
 		digest = textDigest(parsed)
 	}
 	pair, _ := m.findPairTerm(kind, digest)
-	var encoded []byte
-	m.transaction.scanRow(`SELECT members FROM postings WHERE block = ? AND term = ?`, []any{block, []byte(pair)}, &encoded)
-	members.addEncoded(encoded)
-	return members
+	return m.transaction.loadMembers(block, pair)
 }

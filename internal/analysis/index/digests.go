@@ -1,15 +1,33 @@
 package index
 
 import (
+	"math"
 	"time"
 
+	"decoysplice/internal/analysis/upload"
 	"decoysplice/internal/protocol/event"
 )
 
-// saveDigest records that a session of block has had a file with the SHA-256 hash at seenTime.
-func (t *transaction) saveDigest(hash string, block int64, seenTime time.Time) {
-	t.executeQuery(`INSERT INTO digests VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET block = max(block, ?2), first_time = min(first_time, ?3)`,
-		hash, block, seenTime.UnixNano())
+// uploadRank puts the name of an upload, which may be a guess, after every path that a decoy has reported.
+const uploadRank = 1 << 62
+
+// saveDigest records that a session of block has had content at seenTime. The name with the lowest rank is kept.
+func (t *transaction) saveDigest(content Content, block int64, seenTime time.Time, rank int64) {
+	t.executeQuery(`INSERT INTO digests VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7) ON CONFLICT DO UPDATE SET block = max(block, ?2), first_time = min(first_time, ?3),
+		name = iif((?4, ?5) < (name_rank, name), ?5, name), name_rank = min(name_rank, ?4), size = max(size, ?6), type = iif(?7 = '', type, ?7)`,
+		content.SHA256, block, seenTime.UnixNano(), rank+seenTime.UnixNano(), []byte(truncateText(content.Name, maxSummaryTextSize)), content.Size, content.Type)
+}
+
+// saveFileType takes the first part of a written file, which precedes its event.FileChange.
+func (t *transaction) saveFileType(head event.FileData, block int64) {
+	t.executeQuery(`INSERT INTO digests VALUES (?1, ?2, ?3, ?3, x'', 0, ?4) ON CONFLICT DO UPDATE SET type = ?4 WHERE type = ''`,
+		head.SHA256, block, int64(math.MaxInt64), upload.DetectType(head.Data))
+}
+
+func (t *transaction) findContent(hash string) Content {
+	content := Content{SHA256: hash}
+	t.scanRow(`SELECT name, size, type FROM digests WHERE hash = ?`, []any{hash}, &content.Name, &content.Size, &content.Type)
+	return content
 }
 
 // hasEarlierFile reports whether activity is a file whose content an earlier upload or report has had.

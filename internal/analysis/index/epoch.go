@@ -11,7 +11,7 @@ func (a Activity) isOwn() bool {
 	switch details := a.Event.(type) {
 	case event.FileChange:
 		return details.IsEmulated
-	case event.Activity, event.Egress:
+	case event.Activity, event.Egress, keystroke:
 		return false
 	}
 	return a.Sequence > 0
@@ -46,13 +46,13 @@ func (s *sessionState) addEpochs(activities []Activity) (mayVoid bool) {
 // resetSession undoes processed, which holds all activities that the session has received.
 func (t *transaction) resetSession(state *sessionState, processed []Activity, counters counterBuffer) {
 	counters.countHandoff(state, -1)
-	terms := map[term]bool{newTerm(termClosed, ""): true}
+	terms := map[term]bool{newTerm(termClosed, ""): true, newTerm(termHasCommands, ""): true}
 	for _, activity := range processed {
 		if state.isVoid(activity) {
 			continue
 		}
 		counters.countActivity(activity, -1)
-		for _, gained := range new(sessionState).applyEvent(activity) {
+		for _, gained := range append(new(sessionState).applyEvent(activity), new(sessionState).applyPivots(activity, func(string) {})...) {
 			terms[gained] = true
 		}
 	}

@@ -163,7 +163,7 @@ func (x *Index) ReadFeed(ctx context.Context, filter Filter, position Position) 
 	if err == nil {
 		err = x.addRetractions(ctx, &page, filter, position, current.activities)
 	}
-	page.Items = dropRetractions(page.Next.Withheld.dropWithheld(page.Items), newIDs)
+	page.Items = dropInternal(dropRetractions(page.Next.Withheld.dropWithheld(page.Items), newIDs))
 	slices.SortStableFunc(page.Items, func(a, b FeedItem) int { return a.Time.Compare(b.Time) })
 	return page, err
 }

@@ -19,12 +19,18 @@ type fieldValue struct {
 // A fieldScanner calls visit once for each value in block, with the sessions that have it.
 type fieldScanner func(m *matcher, block int64, visit func(fieldValue, memberSet))
 
+// visitField has no fieldScanner, because a visit spans blocks.
+const visitField = "visit"
+
 // fieldScanners has names of Criteria as keys.
 var fieldScanners = map[string]fieldScanner{
 	"source": scanTerms(termSource, decodeAddress), "target": scanTerms(termTarget, decodeAddress),
 	"port": scanTerms(termPort, decodeText), "protocol": scanTerms(termProtocol, decodeText),
 	"user": scanCredentials(termUser), "password": scanCredentials(termPassword),
 	"command": scanCommands, "file-hash": scanTerms(termFile, decodeFileHash), "upload-hash": scanTerms(termUpload, decodeFileHash),
+	"hassh": scanTerms(termHASSH, decodeText), "ja4": scanTerms(termJA4, decodeText), "url": scanTerms(termURL, decodeText),
+	"rule": scanTerms(termRule, decodeText), "persona": scanTerms(termPersona, decodeText), "campaign": scanCampaigns,
+	"asn": scanLocationField(getASN), "country": scanLocationField(getCountry), visitField: nil,
 }
 
 // ListRankedFields returns the fields that RankValues accepts.
@@ -32,7 +38,7 @@ func ListRankedFields() []string { return slices.Sorted(maps.Keys(fieldScanners)
 
 // CheckRankedField returns an error unless RankValues accepts field.
 func CheckRankedField(field string) error {
-	if fieldScanners[field] == nil {
+	if _, isKnown := fieldScanners[field]; !isKnown {
 		return fmt.Errorf("the field is %.80q, expected one of %s", field, strings.Join(ListRankedFields(), ", "))
 	}
 	return nil
@@ -40,15 +46,13 @@ func CheckRankedField(field string) error {
 
 func scanTerms(kind termKind, decodeValue func([]byte) (fieldValue, bool)) fieldScanner {
 	return func(m *matcher, block int64, visit func(fieldValue, memberSet)) {
-		var stored, encoded []byte
-		m.transaction.scanRows(`SELECT term, members FROM postings WHERE block = ? AND term >= ? AND term < ?`,
-			[]any{block, []byte{byte(kind)}, []byte{byte(kind + 1)}}, []any{&stored, &encoded}, func() {
-				if value, ok := decodeValue(stored[1:]); ok {
-					var members memberSet
-					members.addEncoded(encoded)
-					visit(value, members)
-				}
-			})
+		m.transaction.scanPostings(block, kind, func(stored, encoded []byte) {
+			if value, ok := decodeValue(stored); ok {
+				var members memberSet
+				members.addEncoded(encoded)
+				visit(value, members)
+			}
+		})
 	}
 }
 

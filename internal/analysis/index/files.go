@@ -103,7 +103,7 @@ func (t *transaction) saveFiles(files []upload.File) {
 			WHERE NOT EXISTS (SELECT 1 FROM files WHERE id = ?1 AND file_number = ?2 AND file ->> 'sha256' = ?3 ->> 'sha256'
 				AND file ->> 'partial' IS ?3 ->> 'partial' AND file ->> 'time' = ?3 ->> 'time')`, file.Session[:], file.Number, t.encodeJSON(file))
 		t.updateSession(file.Session, file.Time, func(state *sessionState) {
-			t.saveDigest(file.SHA256, state.number/blockSize, file.Time)
+			t.saveDigest(Content{SHA256: file.SHA256, Name: file.Name, Size: file.Size, Type: file.Type}, state.number/blockSize, file.Time, uploadRank)
 			postings.addTerms(state.number, newFileTerm(termFile, file.SHA256), newFileTerm(termUpload, file.SHA256))
 		})
 	}

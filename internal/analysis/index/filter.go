@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"decoysplice/internal/analysis/geography"
 	"decoysplice/internal/analysis/sanitize"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol"
@@ -30,6 +31,10 @@ type Filter struct {
 	startID, endID          record.SessionID
 	conditions              []condition
 	commands, wholeCommands []string
+	selectors               []selector
+	// ruleTests repeats the criteria on rules, for single events.
+	ruleTests   []func(name string) bool
+	usesUploads bool
 	// user and password are the digests of the first values of those criteria.
 	user, password *textDigest
 	// matches is set by NarrowFilter, and holds all selected sessions.
@@ -58,6 +63,17 @@ type Criterion struct {
 	apply func(filter *Filter, value string) error
 }
 
+// ExclusionName is that of the criterion which negates another.
+const ExclusionName = "exclude"
+
+// SwitchNames lists the criteria whose values are yes and no.
+var SwitchNames = []string{"has-commands", "typed"}
+
+// The exclusion refers to Criteria, and so cannot be in its initializer.
+func init() {
+	Criteria = append(Criteria, Criterion{ExclusionName, "not matching this `filter=value`, such as source=192.0.2.0/24 (repeatable)", matchExclusion})
+}
+
 // Criteria lists all criteria.
 var Criteria = []Criterion{
 	{"since", "started at or after this `time`: 2027-01-08, 2027-01-08T09:30:00Z, or an age such as 90m or 7d",
@@ -81,10 +97,26 @@ var Criteria = []Criterion{
 	{"tier", "last served by this `tier`: cheap or full", matchPresence(termTier, string(protocol.Full), string(protocol.Full), string(protocol.Cheap))},
 	{"login", "with this login `result`: accepted or none", matchPresence(termLoggedIn, "", "accepted", "none")},
 	{"state", "in this `state`: open or closed", matchPresence(termClosed, "", "closed", "open")},
+	{"has-commands", "with at least one command (`yes|no`)", matchPresence(termHasCommands, "", "yes", "no")},
+	{"typed", "typed key by key, as by a person (`yes|no`)", matchPresence(termTyped, "", "yes", "no")},
+	{"campaign", "of the campaign with this `key`", matchCampaign},
+	{visitField, "of the same visit as the session with this `ID`", matchVisit},
+	{"hassh", "with this SSH client `fingerprint`", matchFingerprint(termHASSH)},
+	{"ja4", "with this TLS client `fingerprint`", matchFingerprint(termJA4)},
+	{"url", "named or requested this `URL`", matchValue(termURL)},
+	{"rule", "escalated, tagged or limited by the rule with this `name`", matchValue(termRule)},
+	{"persona", "served by the persona with this `name`", matchValue(termPersona)},
+	{"asn", "from the autonomous system with this `number`", matchLocation(geography.ParseASN, getASN)},
+	{"country", "from the country with this `code`", matchLocation(geography.ParseCountry, getCountry)},
+	{"command-regex", "sent a command that matches this RE2 `pattern`, in any letter case", matchCommandPattern},
+	{"user-regex", "tried a user name that matches this `pattern`", matchPattern(termUser)},
+	{"password-regex", "tried a password or public key that matches this `pattern`", matchPattern(termPassword)},
+	{"url-regex", "named or requested a URL that matches this `pattern`", matchPattern(termURL)},
+	{"rule-regex", "matched a rule whose name matches this `pattern`", matchPattern(termRule)},
 }
 
 // exactCriteria names those in whose values white space counts, and ‹\n› is an escape.
-var exactCriteria = []string{"user", "password", "command", "whole-command"}
+var exactCriteria = []string{"user", "password", "command", "whole-command", "rule", "command-regex", "user-regex", "password-regex", "url-regex", "rule-regex", ExclusionName}
 
 // ParseFilter returns the filter for values, whose keys are names of Criteria.
 // It ignores other keys.
@@ -112,15 +144,22 @@ func (f *Filter) addTerm(required term) {
 
 // IsEmpty reports whether the filter has no criteria.
 func (f Filter) IsEmpty() bool {
-	return len(f.conditions) == 0 && len(f.commands)+len(f.wholeCommands) == 0 && f.startID == record.SessionID{} && f.endID == record.SessionID{}
+	return len(f.conditions)+len(f.selectors) == 0 && len(f.commands)+len(f.wholeCommands) == 0 && f.startID == record.SessionID{} && f.endID == record.SessionID{}
 }
 
 func parseTimeBound(value string, bound *record.SessionID) error {
 	parsed, err := ParseTime(value)
-	// The zero identifier would mean that there is no bound.
-	*bound = record.GetFirstSessionID(time.UnixMilli(max(parsed.UnixMilli(), 1)))
+	*bound = findBoundID(parsed)
 	return err
 }
+
+// findBoundID never returns the zero identifier, which would mean that there is no bound.
+func findBoundID(bound time.Time) record.SessionID {
+	return record.GetFirstSessionID(time.UnixMilli(max(bound.UnixMilli(), 1)))
+}
+
+// UsesUploads reports whether the filter needs the hashes of uploads.
+func (f Filter) UsesUploads() bool { return f.usesUploads }
 
 // ParseTime accepts a date, a time in UTC or with a zone, or an age.
 func ParseTime(value string) (time.Time, error) {
@@ -199,6 +238,7 @@ func matchHash(kind termKind) func(*Filter, string) error {
 			return errors.New("expected 64 hexadecimal digits")
 		}
 		f.addTerm(newFileTerm(kind, value))
+		f.usesUploads = true
 		return nil
 	}
 }

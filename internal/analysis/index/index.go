@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"decoysplice/internal/analysis/geography"
 	"decoysplice/internal/base/filelock"
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/capture/reader"
@@ -30,7 +31,7 @@ import (
 
 const (
 	// version changes with the format, and with each fix of what is stored. The index is then rebuilt.
-	version      = "v7"
+	version      = "v8"
 	databaseName = "index-" + version + ".sqlite"
 	// pragmas let a power loss undo the last transactions, together with their cursor.
 	pragmas = "_pragma=busy_timeout(120000)&_pragma=page_size(8192)&_pragma=journal_mode(wal)&_pragma=synchronous(normal)&_pragma=cache_size(-32768)"
@@ -51,8 +52,12 @@ type Index struct {
 	ReportProgress func(recordCount int)
 	// Retention, unless zero, is that of the log. It is set before the first update.
 	Retention time.Duration
-	// Protocols names those of the deployment.
-	Protocols []string
+	// Protocols and Personas name those of the deployment.
+	Protocols, Personas []string
+	// ReturnTTL is that of the deployment, and separates visits.
+	ReturnTTL time.Duration
+	// GeographyPaths names MMDB files. They are read at their first use.
+	GeographyPaths []string
 
 	log       *reader.Reader
 	database  *sql.DB
@@ -66,6 +71,10 @@ type Index struct {
 	settledLosses atomic.Pointer[proxyLosses]
 
 	readoptionChecks rate.Sometimes
+
+	geographyLoad sync.Once
+	geography     *geography.Database
+	geographyErr  error
 
 	hasherMutex sync.Mutex
 	hasher      *hasher

@@ -11,6 +11,7 @@ import (
 type matcher struct {
 	Filter
 	transaction *transaction
+	finders     []memberFinder
 }
 
 func newMatcher(t *transaction, filter Filter) *matcher {
@@ -19,7 +20,11 @@ func newMatcher(t *transaction, filter Filter) *matcher {
 	if filter.endID == (record.SessionID{}) {
 		filter.endID = record.SessionID(bytes.Repeat([]byte{0xff}, len(filter.endID)))
 	}
-	return &matcher{Filter: filter, transaction: t}
+	m := &matcher{Filter: filter, transaction: t}
+	for _, current := range filter.selectors {
+		m.finders = append(m.finders, current.bind(t))
+	}
+	return m
 }
 
 // findCandidates returns the sessions of block that meet all criteria but the time range.
@@ -47,6 +52,12 @@ func (m *matcher) findCandidates(block int64) (candidates memberSet) {
 		members := m.transaction.findWholeCommand(block, []byte(text))
 		candidates.intersectMembers(&members, false)
 	}
+	for _, findMembers := range m.finders {
+		if candidates != (memberSet{}) {
+			members := findMembers(block, &candidates)
+			candidates.intersectMembers(&members, false)
+		}
+	}
 	return candidates
 }
 
@@ -55,10 +66,12 @@ func (m *matcher) selectMembers(current blockRange) memberSet {
 	selected := m.findCandidates(current.block)
 	if current.first.Compare(m.startID) < 0 || current.last.Compare(m.endID) >= 0 {
 		var inRange memberSet
-		var offset uint16
-		m.transaction.scanRows(`SELECT number - ?1 FROM sessions WHERE number >= ?1 AND number < ?1 + ?2 AND +id >= ?3 AND +id < ?4`,
-			[]any{current.block * blockSize, blockSize, m.startID[:], m.endID[:]}, []any{&offset}, func() { inRange.addOffset(offset) })
-		selected.intersectMembers(&inRange, false)
+		m.transaction.scanEntries(current.block, &selected, func(offset uint16, session entry) {
+			if session.id.Compare(m.startID) >= 0 && session.id.Compare(m.endID) < 0 {
+				inRange.addOffset(offset)
+			}
+		})
+		return inRange
 	}
 	return selected
 }

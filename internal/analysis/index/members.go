@@ -29,6 +29,40 @@ func (l offsetLists) addSession(text string, sessionNumber int64) {
 
 func (s *memberSet) addOffset(offset uint16) { s[offset%blockSize/64] |= 1 << (offset % 64) }
 
+func (s *memberSet) hasOffset(offset uint16) bool {
+	return s[offset%blockSize/64]&(1<<(offset%64)) != 0
+}
+
+// hasAnyOffset takes a value of offsetLists.
+func (s *memberSet) hasAnyOffset(encoded []byte) bool {
+	for ; len(encoded) >= 2; encoded = encoded[2:] {
+		if s.hasOffset(binary.LittleEndian.Uint16(encoded)) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasAnyEncoded may report true for a bitmap that has no member of s.
+func (s *memberSet) hasAnyEncoded(encoded []byte) bool {
+	return len(encoded) == bitmapSize || s.hasAnyOffset(encoded)
+}
+
+// decodeOffsets lists the members of an encoded memberSet.
+func decodeOffsets(encoded []byte) iter.Seq[uint16] {
+	return func(yield func(uint16) bool) {
+		if len(encoded) == bitmapSize {
+			var members memberSet
+			members.addEncoded(encoded)
+			members.listOffsets()(yield)
+			return
+		}
+		for len(encoded) >= 2 && yield(binary.LittleEndian.Uint16(encoded)) {
+			encoded = encoded[2:]
+		}
+	}
+}
+
 func (s *memberSet) addEncoded(encoded []byte) {
 	if len(encoded) == bitmapSize {
 		for index := range s {

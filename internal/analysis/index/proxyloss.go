@@ -79,14 +79,16 @@ func (l *proxyLosses) applyToSession(t *transaction, state *sessionState) (terms
 
 // closeLostSessions applies the losses to all open sessions.
 func (l *proxyLosses) closeLostSessions(t *transaction) {
-	postings := postingBuffer{}
+	postings, entries := postingBuffer{}, entryBuffer{}
 	t.visitSessions(Filter{conditions: []condition{excludeTerm(termClosed, "")}}, func(state sessionState) {
 		postings.addTerms(state.number, l.applyToSession(t, &state)...)
 		if state.ProxyLost {
+			entries[state.number] = state.buildEntry()
 			t.executeQuery(`UPDATE sessions SET state = ? WHERE number = ?`, t.encodeJSON(state), state.number)
 		}
 	})
 	postings.savePostings(t)
+	entries.saveEntries(t)
 }
 
 func (t *transaction) reopenSession(state *sessionState) {
@@ -95,10 +97,7 @@ func (t *transaction) reopenSession(state *sessionState) {
 }
 
 func (t *transaction) removeTerm(sessionNumber int64, removed term) {
-	var members, excluded memberSet
-	var encoded []byte
-	t.scanRow(`SELECT members FROM postings WHERE block = ? AND term = ?`, []any{sessionNumber / blockSize, []byte(removed)}, &encoded)
-	members.addEncoded(encoded)
+	members, excluded := t.loadMembers(sessionNumber/blockSize, removed), memberSet{}
 	excluded.addOffset(uint16(sessionNumber % blockSize))
 	members.intersectMembers(&excluded, true)
 	t.executeQuery(`UPDATE postings SET members = ? WHERE block = ? AND term = ?`, members.encodeMembers(), sessionNumber/blockSize, []byte(removed))

@@ -30,6 +30,8 @@ type RankedValue struct {
 	SessionCount int    `json:"session_count"`
 	// IsDigest is true if Value is the SHA-256 of a long text, which the index does not store.
 	IsDigest bool `json:"is_digest,omitempty"`
+	// Label is the organization of an ASN.
+	Label string `json:"label,omitempty"`
 }
 
 // FormatCriterion returns the name and value of the criterion that selects the counted sessions.
@@ -50,10 +52,14 @@ func (x *Index) RankValues(ctx context.Context, filter Filter, field string, lim
 		return Ranking{}, err
 	}
 	err = x.runRead(ctx, func(t *transaction) {
+		if field == visitField {
+			ranking = t.rankVisits(filter, limit)
+			return
+		}
 		ranking = t.rankValues(filter, fieldScanners[field], limit, maxRankingSize)
 		for index, ranked := range ranking.Values {
 			resolved := t.resolveDigest(fieldValue{text: ranked.Value, isDigest: ranked.IsDigest})
-			ranking.Values[index].Value, ranking.Values[index].IsDigest = resolved.text, resolved.isDigest
+			ranking.Values[index] = RankedValue{Value: resolved.text, IsDigest: resolved.isDigest, SessionCount: ranked.SessionCount, Label: t.labels[ranked.Value]}
 		}
 	})
 	return ranking, err
@@ -125,18 +131,14 @@ func pruneCounts(counts map[fieldValue]int, size, targetSize int) (remainingSize
 // countValues calls addCount for each block and value of the selected sessions, and
 // returns the number of those.
 func (t *transaction) countValues(filter Filter, scanField fieldScanner, addCount func(fieldValue, int)) (sessionCount int) {
-	m := newMatcher(t, filter)
-	for _, current := range t.listBlocks(m.Filter, Page{}) {
-		selected := m.selectMembers(current)
-		if sessionCount += selected.countMembers(); selected == (memberSet{}) {
-			continue
-		}
+	t.visitBlocks(filter, func(m *matcher, current blockRange, selected *memberSet) {
+		sessionCount += selected.countMembers()
 		scanField(m, current.block, func(value fieldValue, members memberSet) {
-			members.intersectMembers(&selected, false)
+			members.intersectMembers(selected, false)
 			if count := members.countMembers(); count > 0 {
 				addCount(value, count)
 			}
 		})
-	}
+	})
 	return sessionCount
 }

@@ -106,11 +106,14 @@ func (t *transaction) deleteBlock(block int64) {
 		`DELETE FROM outdated_files WHERE id IN (SELECT id FROM sessions WHERE number >= ? AND number < ?)`,
 		`DELETE FROM idle_uploads WHERE id IN (SELECT id FROM sessions WHERE number >= ? AND number < ?)`,
 		`DELETE FROM aborts WHERE id IN (SELECT id FROM sessions WHERE number >= ? AND number < ?)`,
+		`DELETE FROM path_uses WHERE number >= ? AND number < ?`,
 		`DELETE FROM sessions WHERE number >= ? AND number < ?`,
 	} {
 		t.executeQuery(statement, block*blockSize, (block+1)*blockSize)
 	}
 	t.executeQuery(`DELETE FROM command_groups WHERE block = ?`, block)
+	t.executeQuery(`DELETE FROM entry_groups WHERE number >= ? AND number < ?`, block*blockSize/entryGroupSize, (block+1)*blockSize/entryGroupSize)
+	t.executeQuery(`DELETE FROM templates WHERE block = ?`, block)
 	t.executeQuery(`DELETE FROM digests WHERE block = ?`, block)
 	t.executeQuery(`DELETE FROM long_texts WHERE block = ?`, block)
 	t.executeQuery(`DELETE FROM postings WHERE block = ?`, block)

@@ -32,7 +32,7 @@ CREATE TABLE IF NOT EXISTS open_uploads (id BLOB PRIMARY KEY) WITHOUT ROWID;
 -- Sessions with upload data that were released without a close, or with a gap. Another record opens them again.
 CREATE TABLE IF NOT EXISTS idle_uploads (id BLOB PRIMARY KEY) WITHOUT ROWID;
 
--- The user names and credentials that a term holds as a digest, with their newest block.
+-- The texts that a term holds as a digest, with their newest block.
 CREATE TABLE IF NOT EXISTS long_texts (digest BLOB PRIMARY KEY, block INTEGER NOT NULL, text BLOB NOT NULL);
 CREATE INDEX IF NOT EXISTS long_texts_by_block ON long_texts (block);
 
@@ -43,5 +43,20 @@ CREATE TABLE IF NOT EXISTS outdated_files (id BLOB, file_number INTEGER, generat
 CREATE TABLE IF NOT EXISTS provisional_uploads (id BLOB PRIMARY KEY) WITHOUT ROWID;
 
 -- The SHA-256 of each uploaded or written file, with its newest block, and its first time in Unix nanoseconds.
-CREATE TABLE IF NOT EXISTS digests (hash TEXT PRIMARY KEY, block INTEGER NOT NULL, first_time INTEGER NOT NULL) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS digests (hash TEXT PRIMARY KEY, block INTEGER NOT NULL, first_time INTEGER NOT NULL,
+    name_rank INTEGER NOT NULL, name BLOB NOT NULL, size INTEGER NOT NULL, type TEXT NOT NULL) WITHOUT ROWID;
 CREATE INDEX IF NOT EXISTS digests_by_block ON digests (block);
+CREATE INDEX IF NOT EXISTS digests_by_time ON digests (first_time);
+
+-- The entries of 64 consecutive sessions.
+CREATE TABLE IF NOT EXISTS entry_groups (number INTEGER PRIMARY KEY, entries BLOB NOT NULL);
+
+-- The templates of commands by their hash, with their newest block.
+CREATE TABLE IF NOT EXISTS templates (hash INTEGER PRIMARY KEY, block INTEGER NOT NULL, text BLOB NOT NULL);
+CREATE INDEX IF NOT EXISTS templates_by_block ON templates (block);
+
+-- Each time that the session with that number has stored a content at a path, or has run a path. Then content is empty.
+CREATE TABLE IF NOT EXISTS path_uses (number INTEGER, path INTEGER, time INTEGER, content TEXT, machine INTEGER NOT NULL,
+    PRIMARY KEY (number, path, time, content)) WITHOUT ROWID;
+CREATE INDEX IF NOT EXISTS path_uses_by_path ON path_uses (machine, path, content, time);
+CREATE INDEX IF NOT EXISTS path_uses_by_content ON path_uses (content, machine) WHERE content != '';

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -132,24 +133,34 @@ func (t *transaction) visitSessions(filter Filter, visit func(sessionState)) {
 }
 
 // FindSession returns the only session whose identifier starts with prefix.
-func (x *Index) FindSession(ctx context.Context, prefix string) (Summary, error) {
+func (x *Index) FindSession(ctx context.Context, prefix string) (summary Summary, findErr error) {
+	err := x.runRead(ctx, func(t *transaction) { summary, findErr = t.findByPrefix(prefix) })
+	return summary, cmp.Or(err, findErr)
+}
+
+// parsePrefix returns the range of the identifiers that start with prefix.
+func parsePrefix(prefix string) (first, last record.SessionID, err error) {
 	paddingSize := max(2*len(record.SessionID{})-len(prefix), 0)
-	first, err := record.Parse(prefix + strings.Repeat("0", paddingSize))
+	first, err = record.Parse(prefix + strings.Repeat("0", paddingSize))
 	if err != nil || prefix == "" {
-		return Summary{}, fmt.Errorf("%w: %.80q is not 1 to 32 hexadecimal digits", ErrNotFound, prefix)
+		return first, last, fmt.Errorf("%w: %.80q is not 1 to 32 hexadecimal digits", ErrNotFound, prefix)
 	}
-	last, _ := record.Parse(prefix + strings.Repeat("f", paddingSize)) // prefix is valid.
+	last, err = record.Parse(prefix + strings.Repeat("f", paddingSize))
+	return first, last, err
+}
+
+func (t *transaction) findByPrefix(prefix string) (Summary, error) {
+	first, last, err := parsePrefix(prefix)
+	if err != nil {
+		return Summary{}, err
+	}
 	var matches []Summary
-	err = x.runRead(ctx, func(t *transaction) {
-		var id []byte
-		t.scanRows(`SELECT id FROM sessions WHERE id BETWEEN ? AND ? AND state ->> 'is_expired' IS NULL LIMIT 2`, []any{first[:], last[:]}, []any{&id}, func() {
-			state, _ := t.findSession(record.SessionID(id))
-			matches = append(matches, state.Summary)
-		})
+	var id []byte
+	t.scanRows(`SELECT id FROM sessions WHERE id BETWEEN ? AND ? AND state ->> 'is_expired' IS NULL LIMIT 2`, []any{first[:], last[:]}, []any{&id}, func() {
+		state, _ := t.findSession(record.SessionID(id))
+		matches = append(matches, state.Summary)
 	})
 	switch {
-	case err != nil:
-		return Summary{}, err
 	case len(matches) == 0:
 		return Summary{}, fmt.Errorf("%w: %s", ErrNotFound, prefix)
 	case len(matches) > 1:

@@ -27,9 +27,10 @@ type selection struct {
 // needsSelection reports whether a feed can select a session after it has passed its start.
 func (f Filter) needsSelection() bool {
 	isMutable := func(current condition) bool {
-		return !slices.Contains([]termKind{termProtocol, termSource, termTarget, termPort}, termKind(current.first[0]))
+		return !slices.Contains([]termKind{termProtocol, termSource, termTarget, termPort, termPersona}, termKind(current.first[0]))
 	}
-	return f.matches == nil && !f.SkipsEarlierActivity && (len(f.commands)+len(f.wholeCommands) > 0 || slices.ContainsFunc(f.conditions, isMutable))
+	hasMutableSelector := slices.ContainsFunc(f.selectors, func(current selector) bool { return !current.isFixed })
+	return f.matches == nil && !f.SkipsEarlierActivity && (len(f.commands)+len(f.wholeCommands) > 0 || hasMutableSelector || slices.ContainsFunc(f.conditions, isMutable))
 }
 
 // getLogTime returns the time of the latest indexed activity, by the proxies' clocks.
@@ -146,6 +147,8 @@ func findSettledMatches(ctx context.Context, filter Filter, items []FeedItem, ho
 		return nil, err
 	}
 	defer database.Close()
+	// The sessions have met the fixed selectors, which may need the whole index.
+	filter.selectors = slices.DeleteFunc(slices.Clone(filter.selectors), func(current selector) bool { return current.isFixed })
 	return isMatch, (&Index{database: database, directory: "memory"}).runWrite(ctx, func(t *transaction) {
 		t.readProcessed = func([]record.SessionID) ([]Activity, error) { return nil, nil }
 		t.applyActivities(activities)

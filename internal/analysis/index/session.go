@@ -49,6 +49,12 @@ type Summary struct {
 	LoginCount   int    `json:"login_count,omitempty"`
 	CommandCount int    `json:"command_count,omitempty"`
 	FirstCommand string `json:"first_command,omitempty"`
+	// Campaign is empty for a session without commands.
+	Campaign string `json:"campaign,omitempty"`
+	// IsTyped is true if a terminal has sent single keys.
+	IsTyped bool   `json:"typed,omitempty"`
+	HASSH   string `json:"hassh,omitempty"`
+	JA4     string `json:"ja4,omitempty"`
 	// LastSequence is that of the session's last command or event.
 	LastSequence uint64 `json:"-"`
 	// HasWrittenFiles is true if a decoy has reported a file.
@@ -92,6 +98,12 @@ type sessionState struct {
 	MachineTime int64 `json:"machine_time,omitempty"`
 	// IsExpired is true while the log has no command or event of the session.
 	IsExpired bool `json:"is_expired,omitempty"`
+	// KeystrokeCount stops at minKeystrokeCount.
+	KeystrokeCount int         `json:"keystroke_count,omitempty"`
+	Templates      templateSet `json:"templates,omitempty"`
+	// Rules and URLs are sorted.
+	Rules []string `json:"rules,omitempty"`
+	URLs  []string `json:"urls,omitempty"`
 
 	number int64
 }

@@ -3,6 +3,7 @@ package index
 import (
 	"cmp"
 	"crypto/sha256"
+	"database/sql"
 	"encoding/hex"
 	"maps"
 	"net/netip"
@@ -33,6 +34,13 @@ const (
 	termDigest
 	termLostProxy
 	termUpload
+	termHasCommands
+	termTyped
+	termPersona
+	termHASSH
+	termJA4
+	termRule
+	termURL
 )
 
 func newTerm(kind termKind, value string) term {
@@ -60,6 +68,24 @@ func listAddressTerms(kind termKind, address netip.Addr) (terms []term) {
 		terms = append(terms, newPrefixTerm(kind, address.AsSlice(), index+1))
 	}
 	return terms
+}
+
+func (t *transaction) loadMembers(block int64, held term) (members memberSet) {
+	var encoded []byte
+	t.scanRow(`SELECT members FROM postings WHERE block = ? AND term = ?`, []any{block, []byte(held)}, &encoded)
+	members.addEncoded(encoded)
+	return members
+}
+
+// scanPostings calls visit for each term of kind in block, with its value and members. It must not retain them.
+func (t *transaction) scanPostings(block int64, kind termKind, visit func(value, encoded []byte)) {
+	t.scanTermRange(block, newTerm(kind, ""), newTerm(kind+1, ""), visit)
+}
+
+func (t *transaction) scanTermRange(block int64, start, end term, visit func(value, encoded []byte)) {
+	var stored, encoded sql.RawBytes
+	t.scanRows(`SELECT term, members FROM postings WHERE block = ? AND term >= ? AND term < ?`,
+		[]any{block, []byte(start), []byte(end)}, []any{&stored, &encoded}, func() { visit(stored[1:], encoded) })
 }
 
 type postingKey struct {

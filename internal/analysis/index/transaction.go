@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"decoysplice/internal/base/exactjson"
@@ -26,13 +27,30 @@ const (
 // transaction caches prepared statements and keeps the first error, after
 // which its methods do nothing.
 type transaction struct {
+	index      *Index
 	tx         *sql.Tx
 	statements map[string]*sql.Stmt
 	err        error
 	// activityTimes holds lower bounds on the activity_time of blocks, to skip writes.
 	activityTimes map[int64]int64
+	// savedTexts holds the rows that the transaction has already written.
+	savedTexts map[savedText]bool
+	// labels describes the values that a fieldScanner has found.
+	labels map[string]string
 	// readProcessed returns the activities of sessions that earlier transactions have received.
 	readProcessed func([]record.SessionID) ([]Activity, error)
+}
+
+type savedText struct {
+	table, text string
+	block       int64
+}
+
+// isFirstSave reports whether the transaction has not yet written text to table for block.
+func (t *transaction) isFirstSave(table string, block int64, text string) bool {
+	previousCount := len(t.savedTexts)
+	t.savedTexts[savedText{table: table, text: text, block: block}] = true
+	return len(t.savedTexts) > previousCount
 }
 
 func (x *Index) runRead(ctx context.Context, action func(*transaction)) error {
@@ -45,12 +63,17 @@ func (x *Index) runWrite(ctx context.Context, action func(*transaction)) error {
 }
 
 func (x *Index) runTransaction(ctx context.Context, options *sql.TxOptions, action func(*transaction)) error {
-	t := &transaction{statements: make(map[string]*sql.Stmt), activityTimes: make(map[int64]int64)}
+	t := &transaction{
+		index: x, statements: make(map[string]*sql.Stmt), activityTimes: make(map[int64]int64), savedTexts: make(map[savedText]bool), labels: make(map[string]string),
+	}
 	if t.tx, t.err = x.database.BeginTx(ctx, options); t.err == nil {
 		if action(t); t.err == nil {
 			t.err = t.tx.Commit()
 		}
 		_ = t.tx.Rollback() // It fails only if the transaction has ended.
+	}
+	if errors.Is(t.err, ErrNotFound) || errors.Is(t.err, ErrAmbiguous) || errors.Is(t.err, ErrNoGeography) {
+		return t.err
 	}
 	if t.err != nil {
 		return fmt.Errorf("index in %s: %w", x.directory, t.err)

@@ -60,12 +60,17 @@ func (x *Index) applyLog(ctx context.Context) (err error) {
 	return cmp.Or(err, current.incomplete)
 }
 
-// groupBySession omits the activities that change no session. That of an event.Egress is a decoy's claim.
+// groupBySession omits the activities that change no session. That of an event.Egress is a decoy's claim, and gains only its URLs.
 func groupBySession(activities []Activity) map[record.SessionID][]Activity {
 	bySession := make(map[record.SessionID][]Activity)
 	for _, activity := range activities {
-		switch activity.Event.(type) {
-		case event.Egress, event.ProxyLoss:
+		switch details := activity.Event.(type) {
+		case event.ProxyLoss:
+		case event.Egress:
+			if urls := activity.FindURLs(); len(urls) > 0 && activity.SessionID != (record.SessionID{}) {
+				activity.Event = requestedURLs{Origin: event.Origin{SessionID: details.SessionID, Decoy: details.Decoy, Cause: details.Cause}, urls: urls}
+				bySession[activity.SessionID] = append(bySession[activity.SessionID], activity)
+			}
 		default:
 			bySession[activity.SessionID] = append(bySession[activity.SessionID], activity)
 		}
@@ -74,7 +79,7 @@ func groupBySession(activities []Activity) map[record.SessionID][]Activity {
 }
 
 func (t *transaction) applyActivities(activities []Activity) {
-	postings, commands, counters := postingBuffer{}, commandBuffer{}, counterBuffer{}
+	postings, commands, counters, entries := postingBuffer{}, commandBuffer{}, counterBuffer{}, entryBuffer{}
 	losses, hasNewLoss := t.loadLosses(), false
 	for _, activity := range activities {
 		switch details := activity.Event.(type) {
@@ -89,6 +94,7 @@ func (t *transaction) applyActivities(activities []Activity) {
 	applySession := func(id record.SessionID, processed []Activity, isReset bool) (needsReset bool) {
 		latest := slices.MaxFunc(bySession[id], func(a, b Activity) int { return a.Time.Compare(b.Time) })
 		t.updateSession(id, latest.Time, func(state *sessionState) {
+			previousEntry := state.buildEntry()
 			if isReset {
 				t.resetSession(state, processed, counters)
 			}
@@ -107,6 +113,13 @@ func (t *transaction) applyActivities(activities []Activity) {
 			postings.addTerms(state.number, t.applyToSession(state, added, commands)...)
 			postings.addTerms(state.number, losses.applyToSession(t, state)...)
 			counters.countHandoff(state, 1)
+			current := state.buildEntry()
+			if state.Campaign = current.campaign.String(); current != previousEntry || current.machine == 0 {
+				entries[state.number] = current
+			}
+			if current.machine != previousEntry.machine && state.MachineTime > 0 {
+				t.assignMachine(state)
+			}
 		})
 		return needsReset
 	}
@@ -127,6 +140,7 @@ func (t *transaction) applyActivities(activities []Activity) {
 	postings.savePostings(t)
 	commands.saveCommands(t)
 	counters.saveCounters(t)
+	entries.saveEntries(t)
 	if hasNewLoss {
 		t.saveState(proxyLossesKey, losses)
 		losses.closeLostSessions(t)
@@ -139,10 +153,16 @@ func (t *transaction) indexMachineActivity(state *sessionState, activity Activit
 	case event.Program:
 		words := append([]string{details.Path}, details.Arguments[min(1, len(details.Arguments)):]...)
 		commands.addCommand(state.number, normalizeCommand(strings.Join(words, " ")))
+		for _, path := range listRunPaths(details) {
+			t.savePathUse(state, path, "", activity.Time)
+		}
+	case event.FileData:
+		t.saveFileType(details, state.number/blockSize)
 	case event.FileChange:
+		t.saveStoredPath(state, details, activity.Time)
 		state.Legs.addStoredPath(details, activity.Time.UnixNano())
 		if state.HasFileReports = true; details.SHA256 != "" {
-			t.saveDigest(details.SHA256, state.number/blockSize, activity.Time)
+			t.saveDigest(Content{SHA256: details.SHA256, Name: details.Path, Size: details.Size}, state.number/blockSize, activity.Time, 0)
 			return []term{newFileTerm(termFile, details.SHA256)}
 		}
 	}
@@ -151,11 +171,19 @@ func (t *transaction) indexMachineActivity(state *sessionState, activity Activit
 
 // applyToSession returns the terms that the session gains from activities.
 func (t *transaction) applyToSession(state *sessionState, activities []Activity, commands commandBuffer) (terms []term) {
+	saveText := func(text string) { t.saveLongTexts(state.number/blockSize, text) }
 	for _, activity := range activities {
+		if _, isKeystroke := activity.Event.(keystroke); isKeystroke {
+			state.KeystrokeCount = min(state.KeystrokeCount+1, minKeystrokeCount)
+			if !state.IsTyped && state.KeystrokeCount == minKeystrokeCount {
+				state.IsTyped, terms = true, append(terms, newTerm(termTyped, ""))
+			}
+			continue
+		}
 		if inside, isInside := activity.Event.(event.Activity); isInside {
 			state.MachineTime = max(state.MachineTime, activity.Time.Unix())
 			if state.Legs.addReport(inside) {
-				terms = append(terms, t.indexMachineActivity(state, activity, commands)...)
+				terms = append(append(terms, t.indexMachineActivity(state, activity, commands)...), state.applyPivots(activity, saveText)...)
 			}
 			continue
 		}
@@ -169,8 +197,12 @@ func (t *transaction) applyToSession(state *sessionState, activities []Activity,
 		if activity.Time.After(state.LastTime) && !activity.isLateClose() {
 			state.LastTime = activity.Time
 		}
+		terms = append(terms, state.applyPivots(activity, saveText)...)
 		if activity.Event == nil {
-			state.applyCommand(activity.Sequence, activity.Command)
+			if state.applyCommand(activity.Sequence, activity.Command); state.CommandCount == 1 {
+				terms = append(terms, newTerm(termHasCommands, ""))
+			}
+			t.saveTemplate(state, activity)
 			commands.addCommand(state.number, normalizeCommand(activity.Command))
 			continue
 		}

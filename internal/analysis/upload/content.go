@@ -28,6 +28,8 @@ type content struct {
 	// digest and output are nil until the first byte.
 	digest hash.Hash
 	output io.Writer
+	// head holds up to HeadSize leading bytes.
+	head []byte
 	// nextOffset is the end of the highest write that has been appended.
 	nextOffset uint64
 	// reordered holds, by offset, the writes beyond nextOffset.
@@ -60,6 +62,7 @@ func (c *content) appendData(data []byte) {
 		}
 	}
 	c.file.Size += int64(len(data))
+	c.head = append(c.head, data[:min(len(data), HeadSize-len(c.head))]...)
 	_, _ = c.output.Write(data) // See Extractor.OpenContent.
 }
 
@@ -115,7 +118,7 @@ func (c *content) finishUpload(isComplete bool) {
 	c.appendLowest(0)
 	if c.digest != nil {
 		c.file.Session, c.file.Time = c.extractor.session, c.extractor.recordTime
-		c.file.SHA256 = hex.EncodeToString(c.digest.Sum(nil))
+		c.file.SHA256, c.file.Type = hex.EncodeToString(c.digest.Sum(nil)), DetectType(c.head)
 		c.extractor.ReportFile(c.file)
 	}
 }

@@ -39,6 +39,8 @@ type File struct {
 	Name   string `json:"name"`
 	Size   int64  `json:"size"`
 	SHA256 string `json:"sha256"`
+	// Type is a result of DetectType.
+	Type string `json:"type,omitempty"`
 	// Partial is true if the transfer was interrupted, had holes or overlapping writes,
 	// or if records are missing from it.
 	Partial bool `json:"partial,omitempty"`

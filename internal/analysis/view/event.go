@@ -34,6 +34,8 @@ func DescribeEvent(details event.Event) string {
 		return "restored the visit's archive on decoy " + details.Decoy
 	case event.HandoffBegin:
 		return "escalated by rule " + details.Rule
+	case event.RuleMatch:
+		return string(details.Outcome) + " by rule " + details.Rule
 	case event.Commit:
 		return fmt.Sprintf("%s committed to %s decoy %s (epoch %d, verified exchanges: %d)", details.Cause, details.Tier, details.Decoy, details.Epoch, details.VerifiedCount)
 	case event.HandoffAbort:

@@ -44,10 +44,12 @@ type Item struct {
 	Time time.Time `json:"time"`
 	dissect.Part
 	// Diff is empty if it equals the last one that an item had.
-	Diff       string       `json:"diff,omitempty"`
-	File       *upload.File `json:"file,omitempty"`
-	Login      *event.Login `json:"login,omitempty"`
-	isActivity bool
+	Diff  string       `json:"diff,omitempty"`
+	File  *upload.File `json:"file,omitempty"`
+	Login *event.Login `json:"login,omitempty"`
+	// WrittenHash is the SHA-256 of a file that a decoy has reported, unless that is empty.
+	WrittenHash string `json:"-"`
+	isActivity  bool
 }
 
 func newItem(itemTime time.Time, kind, text string) Item {
@@ -200,6 +202,9 @@ func (t *timeline) addEvent(entry record.Record) {
 	switch details := details.(type) {
 	case event.Activity:
 		item.isActivity = true
+		if change, _ := details.(event.FileChange); change.Size > 0 {
+			item.WrittenHash = change.SHA256
+		}
 	case event.HandoffAbort:
 		item.Diff = details.Diff
 	case event.Divergence:

@@ -10,7 +10,6 @@ import (
 	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/analysis/sanitize"
 	"decoysplice/internal/capture/record"
-	"decoysplice/internal/protocol/event"
 )
 
 // These sizes keep a request within the limits of common receivers.
@@ -40,12 +39,12 @@ func newNotification(item index.FeedItem, notificationType, id string) notificat
 	}
 }
 
-func newEscalation(item index.FeedItem, begin event.HandoffBegin) notification {
-	created := newNotification(item, "escalation", fmt.Sprintf("%s-%d", item.SessionID, item.Sequence))
+func newRuleNotification(item index.FeedItem, notificationType, rule, command string) notification {
+	created := newNotification(item, notificationType, fmt.Sprintf("%s-%d", item.SessionID, item.Sequence))
 	if item.Epoch > 0 { // A takeover reuses the sequence numbers of the records that it voids.
 		created.ID += fmt.Sprintf("-%d", item.Epoch)
 	}
-	created.Rule, created.Command = begin.Rule, begin.Command[:min(len(begin.Command), maxCommandSize)]
+	created.Rule, created.Command = rule, command[:min(len(command), maxCommandSize)]
 	return created
 }
 
@@ -64,14 +63,18 @@ func newDownload(item index.FeedItem, url string, hash uint64) notification {
 // honeynet, and from reading the text as a mention or as markup.
 var defanger = strings.NewReplacer("://", "[://]", ".", "[.]", "@", "[@]", "`", "'", "&", "&amp;", "<", "&lt;", ">", "&gt;")
 
-var titlesByType = map[string]string{"url": "New URL", "escalation": "Escalation", "retraction": "Retracted escalation"}
+var titlesByType = map[string]string{"url": "New URL", "escalation": "Escalation", "alert": "Alert", "tag": "Tag", "retraction": "Retraction"}
 
 // formatText returns one line of Markdown for each notification.
 func formatText(batch []notification) string {
 	var lines []string
 	for _, current := range batch {
 		quoted := defanger.Replace(fmt.Sprintf("%.120s", sanitize.Escape(cmp.Or(current.URL, current.Command, current.Rule))))
-		lines = append(lines, fmt.Sprintf("%s in %s session %s: `%s`", titlesByType[current.Type], current.Protocol, current.Session, quoted))
+		title := titlesByType[current.Type]
+		if current.Type == "alert" || current.Type == "tag" {
+			title += " `" + defanger.Replace(fmt.Sprintf("%.60s", sanitize.Escape(current.Rule))) + "`"
+		}
+		lines = append(lines, fmt.Sprintf("%s in %s session %s: `%s`", title, current.Protocol, current.Session, quoted))
 	}
 	return strings.Join(lines, "\n")
 }

@@ -1,4 +1,4 @@
-// Package webhook posts escalations and new download URLs to an HTTP endpoint.
+// Package webhook posts escalations, alerts and new download URLs to an HTTP endpoint.
 // Each is delivered at least once: the checkpoint advances only after a 2xx answer.
 package webhook
 
@@ -12,14 +12,12 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
-	"net/url"
 	"os"
 	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
-	"decoysplice/internal/analysis/export"
 	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/analysis/sanitize"
 	"decoysplice/internal/base/atomicfile"
@@ -50,18 +48,23 @@ type checkpoint struct {
 
 // Sender follows the feed for one endpoint.
 type Sender struct {
-	endpoint, checkpointPath string
-	checkpoint               checkpoint
-	isSent                   map[uint64]bool
+	// Filter limits the events to those of the rules that it names. It is set before the first page.
+	Filter index.Filter
+
+	endpoint       endpoint
+	checkpointPath string
+	checkpoint     checkpoint
+	isSent         map[uint64]bool
 }
 
 // Open resumes from the file at checkpointPath, or else starts at position.
-func Open(endpoint, checkpointPath string, position index.Position) (*Sender, error) {
-	// Errors omit the endpoint, because its path is usually a secret.
-	if parsed, err := url.Parse(endpoint); err != nil || parsed.Host == "" || parsed.Scheme != "https" && parsed.Scheme != "http" {
-		return nil, errors.New("the webhook's URL must be one line that starts with https:// or http://")
+// destination is a URL, followed by a line NAME: VALUE for each header.
+func Open(destination, checkpointPath string, position index.Position) (*Sender, error) {
+	parsed, err := parseEndpoint(destination)
+	if err != nil {
+		return nil, err
 	}
-	s := &Sender{endpoint: endpoint, checkpointPath: checkpointPath, isSent: make(map[uint64]bool)}
+	s := &Sender{endpoint: parsed, checkpointPath: checkpointPath, isSent: make(map[uint64]bool)}
 	encoded, err := os.ReadFile(checkpointPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return s, s.saveCheckpoint(position)
@@ -89,20 +92,21 @@ func (s *Sender) SendPage(ctx context.Context, page index.FeedPage) error {
 	var notifications []notification
 	for _, item := range page.Items {
 		switch details := item.Event.(type) {
-		case event.HandoffBegin:
-			notifications = append(notifications, newEscalation(item, details))
+		case event.HandoffBegin, event.RuleMatch:
+			notifications = append(notifications, s.describeRuleEvent(item, details)...)
 		case event.Retraction:
-			if begin, ok := details.Event.(event.HandoffBegin); ok {
-				item.Sequence, item.Epoch = details.Sequence, details.Epoch
-				notifications = append(notifications, newRetraction(newEscalation(item, begin)))
-				// Either release may have sent it. Any other escalation with the ID of epoch 0 is void too.
-				if item.Epoch > 0 && details.Time.Before(s.checkpoint.UpgradeTime) {
-					item.Epoch = 0
-					notifications = append(notifications, newRetraction(newEscalation(item, begin)))
-				}
+			item.Sequence, item.Epoch = details.Sequence, details.Epoch
+			voided := s.describeRuleEvent(item, details.Event)
+			// Either release may have sent it. Any other escalation with the ID of epoch 0 is void too.
+			if item.Epoch > 0 && details.Time.Before(s.checkpoint.UpgradeTime) {
+				item.Epoch = 0
+				voided = append(voided, s.describeRuleEvent(item, details.Event)...)
+			}
+			for _, sent := range voided {
+				notifications = append(notifications, newRetraction(sent))
 			}
 		}
-		for _, found := range export.FindURLs(item) {
+		for _, found := range item.FindURLs() {
 			if hash := xxhash.Sum64String(found); !s.isSent[hash] {
 				s.addURLHash(hash)
 				notifications = append(notifications, newDownload(item, found, hash))
@@ -118,6 +122,25 @@ func (s *Sender) SendPage(ctx context.Context, page index.FeedPage) error {
 		}
 	}
 	return s.saveCheckpoint(page.Next)
+}
+
+// describeRuleEvent returns at most one notification. A tag has one only if Filter names its rule.
+func (s *Sender) describeRuleEvent(item index.FeedItem, details event.Event) []notification {
+	var created notification
+	switch details := details.(type) {
+	case event.HandoffBegin:
+		created = newRuleNotification(item, "escalation", details.Rule, details.Command)
+	case event.RuleMatch:
+		if details.Outcome == event.RuleAlerted {
+			created = newRuleNotification(item, "alert", details.Rule, details.Command)
+		} else if details.Outcome == event.RuleTagged && s.Filter.HasRuleCriteria() {
+			created = newRuleNotification(item, "tag", details.Rule, details.Command)
+		}
+	}
+	if created.Type == "" || !s.Filter.AcceptsRule(created.Rule) {
+		return nil
+	}
+	return []notification{created}
 }
 
 func (s *Sender) addURLHash(hash uint64) {
@@ -158,11 +181,11 @@ func (s *Sender) deliverBatch(ctx context.Context, batch []notification) error {
 func (s *Sender) postBody(ctx context.Context, body []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.endpoint, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.endpoint.url, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
-	request.Header.Set("Content-Type", "application/json")
+	request.Header, request.Host = s.endpoint.header, s.endpoint.header.Get("Host")
 	client := http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	response, err := client.Do(request)
 	if err != nil {

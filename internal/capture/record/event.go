@@ -25,6 +25,7 @@ var eventDecoders = map[string]func([]byte) (event.Event, error){
 	event.HandoffBegin{}.EventName():  decodeEventAs[event.HandoffBegin],
 	event.HandoffAbort{}.EventName():  decodeEventAs[event.HandoffAbort],
 	event.Commit{}.EventName():        decodeEventAs[event.Commit],
+	event.RuleMatch{}.EventName():     decodeEventAs[event.RuleMatch],
 	event.Divergence{}.EventName():    decodeEventAs[event.Divergence],
 	event.Splice{}.EventName():        decodeEventAs[event.Splice],
 	event.Command{}.EventName():       decodeEventAs[event.Command],

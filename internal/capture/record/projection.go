@@ -7,7 +7,7 @@ import "decoysplice/internal/protocol"
 type Projection string
 
 const (
-	// ProjectActivity keeps events, and the inputs that have a Command, without their Data.
+	// ProjectActivity keeps events, single keys, and the inputs that have a Command, without their Data.
 	ProjectActivity Projection = "activity"
 	// ProjectUploads keeps every sequence number, but empties the payload of
 	// outputs longer than maxProjectedOutputSize.
@@ -38,6 +38,9 @@ func (p Projection) appendRecord(batch Batch, entry Record) Batch {
 	switch {
 	case p == ProjectActivity && entry.Type == Input:
 		message, err := entry.DecodeMessage()
+		if err == nil && message.IsKeystroke() {
+			break
+		}
 		if err != nil || message.Command == "" || protocol.HasGuessedCommand(message) {
 			return batch
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 
@@ -58,10 +59,8 @@ func validateRules(name string, content []byte, deployment *config.Deployment) e
 	if err != nil {
 		return err
 	}
-	for _, protocol := range set.ListProtocols() {
-		if known := deployment.ListProtocols(); !slices.Contains(known, protocol) {
-			return fmt.Errorf("%s: unknown protocol %q, expected one of %q", name, protocol, known)
-		}
+	if err := set.CheckNames(deployment.ListProtocols(), slices.Sorted(maps.Keys(deployment.Personas))); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
 	}
 	return nil
 }

@@ -1,9 +1,12 @@
 package rules
 
 import (
+	"cmp"
 	_ "embed"
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 	"time"
 
 	"go.yaml.in/yaml/v4"
@@ -54,18 +57,29 @@ func Parse(name string, data []byte) (*Set, error) {
 			return nil, fmt.Errorf("%s: giveaway rule %q has except, which only escalate and risky rules can have", name, giveaway.Name)
 		}
 	}
+	for _, other := range slices.Concat(append(slices.Collect(maps.Values(parsed.Risky)), parsed.Giveaway)...) {
+		if other.Action != ActionEscalate || len(other.Sources)+len(other.ExceptSources)+len(other.Personas) > 0 || other.Rate != nil || other.SourceRate != nil {
+			return nil, fmt.Errorf("%s: rule %q has an action, sources, personas or a rate, which only the rules under escalate can have", name, other.Name)
+		}
+	}
 	return &Set{file: parsed}, nil
 }
 
 // rule is a pattern alone, or a mapping with a pattern and options.
 type rule struct {
-	Name        string       `yaml:"name"`
-	Pattern     string       `yaml:"pattern"`
-	Except      string       `yaml:"except"`
-	HoldTimeout milliseconds `yaml:"hold_timeout_ms"`
-	WholeVM     bool         `yaml:"whole_vm"`
-	Escalate    bool         `yaml:"escalate"`
-	expression  *prefilter.Regexp
+	Name          string       `yaml:"name"`
+	Pattern       string       `yaml:"pattern"`
+	Except        string       `yaml:"except"`
+	HoldTimeout   milliseconds `yaml:"hold_timeout_ms"`
+	WholeVM       bool         `yaml:"whole_vm"`
+	Escalate      bool         `yaml:"escalate"`
+	Action        Action       `yaml:"action"`
+	Sources       []network    `yaml:"sources"`
+	ExceptSources []network    `yaml:"except_sources"`
+	Personas      []string     `yaml:"personas"`
+	Rate          *sessionRate `yaml:"rate"`
+	SourceRate    *sessionRate `yaml:"rate_per_source"`
+	expression    *prefilter.Regexp
 	// exception is nil if Except is empty.
 	exception *regexp.Regexp
 }
@@ -83,6 +97,9 @@ func (r *rule) UnmarshalYAML(node *yaml.Node) error {
 	if r.Name == "" {
 		r.Name = r.Pattern
 	}
+	if r.Action = cmp.Or(r.Action, ActionEscalate); !slices.Contains([]Action{ActionEscalate, ActionTag, ActionAlert}, r.Action) {
+		return fmt.Errorf("rule %q has the action %q, expected escalate, tag or alert", r.Name, r.Action)
+	}
 	var err error
 	if r.expression, err = prefilter.Compile("(?m)" + r.Pattern); err != nil {
 		return fmt.Errorf("pattern %q: %w", r.Pattern, err)
@@ -97,7 +114,7 @@ func (r *rule) UnmarshalYAML(node *yaml.Node) error {
 	return nil
 }
 
-func (r rule) matchesCommand(command string) bool {
+func (r *rule) matchesCommand(command string) bool {
 	return r.expression.MatchString(command) && (r.exception == nil || !r.exception.MatchString(command))
 }
 

@@ -25,31 +25,18 @@ func (s *Set) newTrigger(r rule) *Trigger {
 	return &Trigger{Rule: r.Name, HoldTimeout: time.Duration(cmp.Or(r.HoldTimeout, s.file.HoldTimeout)), PrefersWholeVM: r.WholeVM}
 }
 
-func findRule(candidates []rule, command string) int {
-	return slices.IndexFunc(candidates, func(r rule) bool { return r.matchesCommand(command) })
-}
-
-// FindTrigger returns the first escalation rule that command matches, or nil.
-func (s *Set) FindTrigger(protocolName, command string) *Trigger {
-	candidates := s.file.Escalate[protocolName]
-	if index := findRule(candidates, command); index >= 0 {
-		return s.newTrigger(candidates[index])
-	}
-	return nil
-}
-
 // GetUnsupportedTrigger returns the trigger for an input that the cheap decoy
 // cannot answer as the full machine would, or nil if that does not escalate.
 func (s *Set) GetUnsupportedTrigger() *Trigger {
 	if !s.file.EscalateUnsupported {
 		return nil
 	}
-	return s.newTrigger(rule{Name: "unsupported input"})
+	return s.newTrigger(rule{Name: CauseUnsupported})
 }
 
 // IsRisky reports whether command is voted on.
 func (s *Set) IsRisky(protocolName, command string) bool {
-	return findRule(s.file.Risky[protocolName], command) >= 0
+	return slices.ContainsFunc(s.file.Risky[protocolName], func(r rule) bool { return r.matchesCommand(command) })
 }
 
 // HasRiskyRules reports whether any command of protocolName can be voted on.

@@ -32,7 +32,7 @@ func TestDefaultEscalationRules(t *testing.T) {
 		"uname -a":                            "",
 	} {
 		actualRule := ""
-		if trigger := set.FindTrigger("ssh", command); trigger != nil {
+		if trigger := findTrigger(set, "ssh", command); trigger != nil {
 			actualRule = trigger.Rule
 		}
 		if actualRule != expectedRule {
@@ -44,7 +44,7 @@ func TestDefaultEscalationRules(t *testing.T) {
 func TestRuleOverridesHoldTimeout(t *testing.T) {
 	set := parseDefault(t)
 	for command, expected := range map[string]time.Duration{"wget a": 2 * time.Second, "./a": DefaultHoldTimeout} {
-		if actual := set.FindTrigger("ssh", command).HoldTimeout; actual != expected {
+		if actual := findTrigger(set, "ssh", command).HoldTimeout; actual != expected {
 			t.Errorf("hold timeout of %q is %s, expected %s", command, actual, expected)
 		}
 	}
@@ -100,7 +100,7 @@ func BenchmarkDefaultRules(b *testing.B) {
 	var filter Filter
 	for b.Loop() {
 		filter.ObserveCommand(set, command)
-		if set.FindTrigger("ssh", command) != nil || set.IsRisky("ssh", command) || filter.FindTrigger(set, func() []byte { return reply }) != nil {
+		if findTrigger(set, "ssh", command) != nil || set.IsRisky("ssh", command) || filter.FindTrigger(set, func() []byte { return reply }) != nil {
 			b.Fatal("an ordinary exchange matches a rule")
 		}
 	}
@@ -115,8 +115,13 @@ func TestShippedRulesEscalateAnyForeignRecipient(t *testing.T) {
 		"<b@relay.example.test>": true, " b@mailbox.example.test": true, "<b@[192.0.2.1]>": true, "<b%a.test@example.test>": true, "<b@example.test.invalid>": true,
 		"<root>": false, "<root@localhost>": false, "<a.b@EXAMPLE.test> NOTIFY=NEVER": false,
 	} {
-		if actual := set.FindTrigger("smtp", "rcpt to:"+recipient) != nil; actual != expected {
+		if actual := findTrigger(set, "smtp", "rcpt to:"+recipient) != nil; actual != expected {
 			t.Errorf("the recipient %s escalates: %t, expected %t", recipient, actual, expected)
 		}
 	}
+}
+
+func findTrigger(set *Set, protocolName, text string) *Trigger {
+	trigger, _ := new(Session).FindTrigger(set, Command{Protocol: protocolName, Text: text})
+	return trigger
 }

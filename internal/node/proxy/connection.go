@@ -13,6 +13,7 @@ import (
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/writer"
+	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/dataplane/rawtcp"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
@@ -36,6 +37,7 @@ type connection struct {
 	plaintext      plaintextTracker
 	handoffEndTime atomic.Pointer[time.Time]
 	visit          visitState
+	ruleSession    rules.Session
 	// arrivalTime is when this proxy accepted or adopted the connection.
 	arrivalTime time.Time
 	isProbing   atomic.Bool
@@ -194,6 +196,9 @@ func (c *connection) GetProxyIndex() (index, count int) {
 func (c *connection) Record(details event.Event) {
 	if !c.hasMoved.Load() {
 		c.socket.raiseBarrier(c.socket.log.AppendEvent(details))
+		if command, isCommand := details.(event.Command); isCommand {
+			c.tagCommand(command.Text)
+		}
 	}
 }
 

@@ -39,7 +39,7 @@ func (s *server) escalateSession(_ context.Context, caller string, request Escal
 	}
 	r := found.(*relay)
 	defer r.recoverPanic()
-	trigger := &rules.Trigger{Rule: "manual:" + caller, HoldTimeout: rules.DefaultHoldTimeout, PrefersWholeVM: request.PrefersWholeVM}
+	trigger := &rules.Trigger{Rule: rules.CauseManualPrefix + caller, HoldTimeout: rules.DefaultHoldTimeout, PrefersWholeVM: request.PrefersWholeVM}
 	r.step(func(now time.Duration) { r.machine.Escalate(now, trigger) })
 	return struct{}{}, nil
 }

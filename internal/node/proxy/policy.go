@@ -29,7 +29,9 @@ func (p *policy) ClassifyCommand(command string) *rules.Trigger {
 	set := p.getRules()
 	p.giveaways.ObserveCommand(set, command)
 	p.forecast.ObserveCommand(command)
-	return set.FindTrigger(p.binding.Protocol, command)
+	trigger, matches := p.ruleSession.FindTrigger(set, p.describeCommand(command))
+	p.logRuleMatches(matches)
+	return trigger
 }
 
 func (p *policy) IsRisky(command string) bool {
@@ -38,18 +40,18 @@ func (p *policy) IsRisky(command string) bool {
 
 // GetTypeAheadTrigger treats type-ahead as a kind of unsupported input.
 func (p *policy) GetTypeAheadTrigger() *rules.Trigger {
-	trigger := p.getRules().GetUnsupportedTrigger()
+	trigger := p.ruleSession.GetUnsupportedTrigger(p.getRules())
 	if trigger == nil {
 		return nil
 	}
-	return &rules.Trigger{Rule: "type-ahead", HoldTimeout: trigger.HoldTimeout}
+	return &rules.Trigger{Rule: rules.CauseTypeAhead, HoldTimeout: trigger.HoldTimeout}
 }
 
 func (p *policy) InspectOutput(output protocol.Message) *rules.Trigger {
 	set := p.getRules()
 	switch {
 	case output.Has(protocol.Unsupported):
-		return set.GetUnsupportedTrigger()
+		return p.ruleSession.GetUnsupportedTrigger(set)
 	case len(output.Data) == 0:
 		return nil
 	default:

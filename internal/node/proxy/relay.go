@@ -210,6 +210,9 @@ func (r *relay) readAttacker() {
 			return
 		}
 		sequence := r.logReadInput(input)
+		if input.Command != "" && !protocol.HasGuessedCommand(input) {
+			r.tagCommand(input.Command)
+		}
 		if r.isDormant.Load() {
 			if err := r.activateSession(sequence); err != nil {
 				r.abort("visit: " + err.Error())

@@ -16,6 +16,7 @@ import (
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/dataplane/gate"
 	"decoysplice/internal/dataplane/splice"
 	"decoysplice/internal/link/witness"
@@ -43,16 +44,17 @@ type server struct {
 	identities    *persona.Identities
 	scheduler     *hrtimer.Scheduler
 	// workers has at most one queued task for each leg and each outbox.
-	workers   workers.Pool
-	moves     moves
-	admission admission
-	intake    intake
-	work      workLimiter
-	forecasts forecast.Table
-	metrics   metrics
-	startTime time.Time
-	started   atomic.Bool
-	settings  atomic.Pointer[settings]
+	workers     workers.Pool
+	moves       moves
+	admission   admission
+	intake      intake
+	work        workLimiter
+	forecasts   forecast.Table
+	ruleLimiter rules.Limiter
+	metrics     metrics
+	startTime   time.Time
+	started     atomic.Bool
+	settings    atomic.Pointer[settings]
 	// isStopping is set once the listener closes. The sessions may take longer to end.
 	isStopping atomic.Bool
 	// spillBudget counts the spill files of all transcripts.

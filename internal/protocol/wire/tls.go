@@ -65,7 +65,11 @@ func (s *tlsServer) Handshake() error {
 	keys := &keyRecorder{host: s.host, secrets: map[string][]byte{}}
 	conn := tls.Server(observer, &tls.Config{
 		GetCertificate: s.host.Identity().GetCertificate,
-		MinVersion:     s.minimumVersion,
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			s.host.Record(event.Client{Properties: map[string]string{"ja4": computeJA4(hello)}})
+			return nil, nil
+		},
+		MinVersion: s.minimumVersion,
 		// OpenSSL 3.0 has no post-quantum group.
 		CurvePreferences: []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP521, tls.CurveP384},
 		KeyLogWriter:     keys,

@@ -23,9 +23,9 @@ export async function signIn(token) {
   localStorage.setItem("token", token);
 }
 
-/** @param {string} path @param {AbortSignal | undefined} signal */
-export async function callApi(path, signal, method = "GET", token = localStorage.getItem("token")) {
-  const response = await fetch(`api/v1/${path}`, { method, signal: signal ?? null, headers: { Authorization: `Bearer ${token}` } });
+/** @param {string} path @param {AbortSignal | undefined} signal @param {string | null} body */
+export async function callApi(path, signal, method = "GET", token = localStorage.getItem("token"), body = null) {
+  const response = await fetch(`api/v1/${path}`, { method, body, signal: signal ?? null, headers: { Authorization: `Bearer ${token}` } });
   if (response.status === 401) throw new UnauthorizedError(await response.text());
   if (response.status === 400) throw new RequestError(await response.text());
   if (!response.ok) throw new Error(await response.text());
@@ -40,6 +40,21 @@ export async function callApi(path, signal, method = "GET", token = localStorage
  */
 export async function fetchJson(path, signal) {
   return (await callApi(path, signal)).json();
+}
+
+/**
+ * Passes each JSON line of the answer to visit as it arrives.
+ * @template T
+ * @param {string} path @param {string} body @param {AbortSignal} signal @param {(line: T) => void} visit
+ */
+export async function postForLines(path, body, signal, visit) {
+  const reader = (await callApi(path, signal, "POST", undefined, body)).body?.pipeThrough(new TextDecoderStream()).getReader();
+  let pending = "";
+  for (let part = await reader?.read(); part && !part.done; part = await reader?.read()) {
+    const lines = (pending + part.value).split("\n");
+    pending = lines.pop() ?? "";
+    for (const line of lines) visit(JSON.parse(line));
+  }
 }
 
 /**

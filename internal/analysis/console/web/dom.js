@@ -113,3 +113,10 @@ export function createDiff(diff) {
   const lines = diff.trimEnd().split("\n").map((line) => createElement("span", { "data-mark": line.charAt(0) }, line || " "));
   return createElement("pre", { class: "diff" }, ...lines);
 }
+
+/** @param {string[]} headers @param {Child[][]} rows */
+export function createTable(headers, rows) {
+  return createElement("div", { class: "card results" }, createElement("table", {},
+    createElement("thead", {}, createElement("tr", {}, ...headers.map((header) => createElement("th", {}, header)))),
+    createElement("tbody", {}, ...rows.map((cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)))))));
+}

@@ -1,6 +1,6 @@
 import { createElement } from "./dom.js";
 
-/** @type {{name: string, label: string, hint?: string, choices?: string[]}[]} */
+/** @type {FilterField[]} */
 const fields = [
   { name: "command", label: "Command contains", hint: "wget http" },
   { name: "source", label: "Source", hint: "address or CIDR" },
@@ -16,7 +16,26 @@ const fields = [
   { name: "tier", label: "Tier", choices: ["cheap", "full"] },
   { name: "login", label: "Login", choices: ["accepted", "none"] },
   { name: "state", label: "State", choices: ["open", "closed"] },
+  { name: "has-commands", label: "Has commands", choices: ["yes", "no"] },
+  { name: "typed", label: "Typed key by key", choices: ["yes", "no"] },
+  { name: "command-regex", label: "Command matches", hint: "^(wget|curl) " },
+  { name: "exclude", label: "Exclude", hint: "source=192.0.2.0/24" },
+  { name: "campaign", label: "Campaign" },
+  { name: "visit", label: "Visit", hint: "a session's ID" },
+  { name: "rule", label: "Rule" },
+  { name: "url", label: "URL" },
+  { name: "url-regex", label: "URL matches" },
+  { name: "user-regex", label: "User matches" },
+  { name: "password-regex", label: "Password matches" },
+  { name: "hassh", label: "HASSH" },
+  { name: "ja4", label: "JA4" },
+  { name: "persona", label: "Persona" },
+  { name: "asn", label: "ASN", hint: "AS64500" },
+  { name: "country", label: "Country", hint: "NL" },
 ];
+
+// The other fields are hidden until they have a value or the user asks for them.
+const commonNames = ["command", "source", "user", "since", "has-commands", "typed", "exclude"];
 
 /**
  * Returns the criteria of query, without the position of its page.
@@ -38,23 +57,30 @@ function createChip(view, criteria, criterion) {
  * A criterion that its control cannot show, such as an empty password or a second value, becomes a chip.
  * @param {string} view
  * @param {URLSearchParams} query
+ * @param {FilterField[]} ownFields Those that only this view has.
  */
-export function createFilterForm(view, query) {
+export function createFilterForm(view, query, ownFields = []) {
   const form = createElement("form", { class: "card filters" });
   const criteria = [...copyCriteria(query)];
   let chips = criteria;
-  const controls = fields.map(({ name, label, hint = "", choices }) => {
+  const controls = [...fields, ...ownFields].map(({ name, label, hint = "", choices, emptyLabel = "any" }) => {
     const control = choices
-      ? createElement("select", { name }, ...["", ...choices].map((value) => createElement("option", { value }, value || "any")))
+      ? createElement("select", { name }, ...["", ...choices].map((value) => createElement("option", { value }, value || emptyLabel)))
       : createElement("input", { name, placeholder: hint, autocomplete: "off", spellcheck: "false" });
     const first = criteria.find(([key]) => key === name);
     control.value = first?.[1].trim() ?? "";
     if (control.value && control.value === first?.[1]) chips = chips.filter((criterion) => criterion !== first);
     else control.value = "";
-    form.append(createElement("label", {}, label, control));
+    const isShown = control.value || commonNames.includes(name) || ownFields.some((field) => field.name === name);
+    form.append(createElement("label", isShown ? {} : { hidden: "" }, label, control));
     return control;
   });
-  form.append(createElement("button", { class: "primary" }, "Search"));
+  const expander = createElement("button", { type: "button", class: "expander" }, "More filters");
+  expander.addEventListener("click", () => {
+    for (const label of form.querySelectorAll("label")) label.hidden = false;
+    expander.remove();
+  });
+  form.append(createElement("button", { class: "primary" }, "Search"), expander);
   if (chips.length) form.append(createElement("div", { class: "badges" }, ...chips.map((criterion) => createChip(view, criteria, criterion))));
   form.addEventListener("submit", (event) => {
     event.preventDefault();

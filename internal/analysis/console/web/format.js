@@ -32,3 +32,14 @@ export function formatDuration({ start_time, end_time, proxy_lost }) {
 export function removePort(endpoint) {
   return endpoint.replace(/^\[|\]?:\d+$/g, "");
 }
+
+/** @param {number} count @param {string} noun */
+export function formatCount(count, noun) {
+  return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** @param {number} byteCount */
+export function formatSize(byteCount) {
+  if (byteCount < 1024) return `${byteCount} B`;
+  return byteCount < 2 ** 20 ? `${(byteCount / 1024).toFixed(1)} KiB` : `${(byteCount / 2 ** 20).toFixed(1)} MiB`;
+}

@@ -2,11 +2,21 @@
 
 import { showAborts } from "./aborts.js";
 import { hasToken, signIn, UnauthorizedError } from "./api.js";
+import { showBacktest } from "./backtest.js";
+import { showCampaigns } from "./campaigns.js";
 import { createElement, createNotice } from "./dom.js";
+import { showNovelties } from "./novelties.js";
 import { showOverview } from "./overview.js";
+import { showPayloads } from "./payloads.js";
 import { showRankings } from "./rankings.js";
 import { showSearch } from "./search.js";
 import { showSession } from "./session.js";
+
+/** @type {Map<string, (route: Route) => Promise<void>>} */
+const views = new Map(Object.entries({
+  campaigns: showCampaigns, payloads: showPayloads, top: showRankings, aborts: showAborts, backtest: showBacktest, overview: showOverview,
+  sessions: (/** @type {Route} */ route) => route.argument ? showSession(route) : showSearch(route),
+}));
 
 let currentView = new AbortController();
 
@@ -30,11 +40,11 @@ function showSignIn(root) {
 async function showRoute(token) {
   if (location.hash.startsWith("#token=")) {
     token = location.hash.slice("#token=".length);
-    history.replaceState(null, "", "#/overview");
+    history.replaceState(null, "", "#/new");
   }
   currentView.abort();
   currentView = new AbortController();
-  const [, view = "overview", argument = "", query = ""] = location.hash.match(/^#\/(\w+)\/?(\w*)\??(.*)/) ?? [];
+  const [, view = "new", argument = "", query = ""] = location.hash.match(/^#\/(\w+)\/?(\w*)\??(.*)/) ?? [];
   const route = { root: createElement("main"), argument, query: new URLSearchParams(query), signal: currentView.signal };
   document.querySelector("main")?.replaceWith(route.root);
   for (const link of document.querySelectorAll("header nav a")) {
@@ -42,9 +52,7 @@ async function showRoute(token) {
   }
   try {
     if (token !== undefined) await signIn(token);
-    if (view === "sessions") await (argument ? showSession(route) : showSearch(route));
-    else if (view === "top") await showRankings(route);
-    else await (view === "aborts" ? showAborts(route) : showOverview(route));
+    await (views.get(view) ?? showNovelties)(route);
   } catch (error) {
     if (error instanceof UnauthorizedError) showSignIn(route.root);
     else route.root.append(createNotice(error));

@@ -58,7 +58,7 @@ function createFigures(totals, nodes) {
 const maxListedNodeCount = 8;
 
 /** @param {Health} health */
-function createServiceBanner({ service, nodes = [] }) {
+export function createServiceBanner({ service, nodes = [] }) {
   // A node that is down is usually why others are not ready.
   const faulty = nodes.filter(({ state }) => state !== "up").sort((a, b) => Number(b.state === "down") - Number(a.state === "down"));
   const lines = faulty.slice(0, maxListedNodeCount).map(({ role, name, state, failure }) =>

@@ -3,18 +3,25 @@ import { createElement, createFreshnessNotices, createHeading, createNotice, upd
 import { copyCriteria, createFilterForm } from "./filters.js";
 import { formatNumber } from "./format.js";
 
-const titles = { source: "Sources", user: "User names", password: "Passwords", target: "Targets", command: "Commands", "upload-hash": "Uploaded files" };
+const titles = {
+  source: "Sources", user: "User names", password: "Passwords", target: "Targets", command: "Commands", "upload-hash": "Uploaded files",
+  url: "URLs", hassh: "SSH clients (HASSH)", ja4: "TLS clients (JA4)", rule: "Rules", persona: "Personas", visit: "Visits", asn: "Networks", country: "Countries",
+};
+// Each call has its own connection to the index, and searches need some too.
+const concurrentCallCount = 5;
 
 /** @param {URLSearchParams} criteria @param {Ranking} ranking */
-function createRankingList(criteria, { session_count: totalCount, values, freshness }) {
+function createRankingList(criteria, { session_count: totalCount, values, freshness, hint }) {
+  if (hint) return createElement("p", { class: "empty" }, hint);
   if (!values.length) return createElement("p", { class: "empty" }, isCurrent(freshness) ? "No matching session has one." : "Not known yet.");
-  return createElement("ol", { class: "ranking" }, ...values.map(({ criterion, value, session_count }) => {
+  return createElement("ol", { class: "ranking" }, ...values.map(({ criterion, value, label, session_count }) => {
     const narrowed = copyCriteria(criteria);
     if (!narrowed.getAll(criterion).includes(value)) narrowed.append(criterion, value);
     return createElement("li", {},
-      createElement("a", { href: `#/sessions?${narrowed}` }, value ? createElement("code", { title: value }, value) : createElement("em", {}, "empty")),
+      createElement("a", { href: `#/sessions?${narrowed}` }, value ? createElement("code", { title: value }, value) : createElement("em", {}, "empty"), label ? ` ${label}` : ""),
       createElement("span", { title: `${session_count} of ${totalCount} sessions` }, formatNumber(session_count)),
-      createElement("progress", { value: session_count, max: values[0]?.session_count ?? 1 }));
+      createElement("progress", { value: session_count, max: values[0]?.session_count ?? 1 }),
+      createElement("a", { href: `#/top?${new URLSearchParams([...criteria, ["exclude", `${criterion}=${value}`]])}`, class: "exclusion", title: "Exclude these sessions", "aria-label": "Exclude" }));
   }));
 }
 
@@ -29,14 +36,16 @@ export async function showRankings({ root, query, signal }) {
   const refreshCards = async () => {
     /** @type {Freshness} */
     let worst = {};
-    // One request at a time leaves the index's other connections to searches.
-    for (const { field, list } of cards) {
-      /** @type {Ranking} */
-      const ranking = await fetchJson(`top/${field}?${criteria}`, signal);
-      if (!isCurrent(ranking.freshness)) worst = ranking.freshness;
-      updateChildren(notices, ...createFreshnessNotices(worst));
-      updateChildren(list, createRankingList(criteria, ranking));
-    }
+    const remaining = cards.values();
+    await Promise.all(Array.from({ length: concurrentCallCount }, async () => {
+      for (const { field, list } of remaining) {
+        /** @type {Ranking} */
+        const ranking = await fetchJson(`top/${field}?${criteria}`, signal);
+        if (!isCurrent(ranking.freshness)) worst = ranking.freshness;
+        updateChildren(notices, ...createFreshnessNotices(worst));
+        updateChildren(list, createRankingList(criteria, ranking));
+      }
+    }));
     return isCurrent(worst);
   };
   await refreshUntilFinal(signal, refreshCards, (error) => updateChildren(notices, createNotice(error))).catch((error) => {

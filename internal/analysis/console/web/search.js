@@ -1,11 +1,11 @@
 import { fetchJson, isCurrent, refreshUntilFinal } from "./api.js";
-import { createBadge, createElement, createFreshnessNotices, createHeading, createNotice, updateChildren } from "./dom.js";
+import { createBadge, createElement, createFreshnessNotices, createHeading, createNotice, createTable, updateChildren } from "./dom.js";
 import { copyCriteria, createFilterForm } from "./filters.js";
 import { formatDuration, formatTime, formatUser, removePort } from "./format.js";
 
 /** @param {Summary} summary */
-function createRow(summary) {
-  const cells = [
+function createCells(summary) {
+  return [
     createElement("a", { href: `#/sessions/${summary.id}` }, formatTime(summary.start_time)),
     summary.end_time ? formatDuration(summary) : createBadge("open"),
     summary.protocol,
@@ -13,10 +13,14 @@ function createRow(summary) {
     summary.target,
     formatUser(summary),
     summary.handoff === "none" ? "" : createElement("a", { href: `#/sessions/${summary.id}?show=handoff_begin` }, createBadge(summary.handoff)),
-    String(summary.command_count ?? ""),
+    createElement("span", {}, `${summary.command_count ?? ""}`, ...summary.typed ? [" ", createBadge("typed")] : []),
     createElement("code", {}, summary.first_command ?? ""),
   ];
-  return createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
+}
+
+/** @param {Summary[]} sessions */
+export function createSessionTable(sessions) {
+  return createTable(["Start", "Duration", "Protocol", "Source", "Target", "User", "Handoff", "Commands", "First command"], sessions.map(createCells));
 }
 
 /** @param {URLSearchParams} criteria @param {SearchResult} result */
@@ -32,18 +36,15 @@ function createPager(criteria, { sessions, has_more, total_count, newer_count })
 /** @param {URLSearchParams} criteria @param {SearchResult} result */
 function createResults(criteria, result) {
   if (!result.sessions.length) return isCurrent(result.freshness) ? [createElement("p", { class: "card empty" }, "No session matches.")] : [];
-  const headers = ["Start", "Duration", "Protocol", "Source", "Target", "User", "Handoff", "Commands", "First command"];
-  const table = createElement("table", {},
-    createElement("thead", {}, createElement("tr", {}, ...headers.map((header) => createElement("th", {}, header)))),
-    createElement("tbody", {}, ...result.sessions.map(createRow)));
-  return [createPager(criteria, result), createElement("div", { class: "card results" }, table), result.has_more ? createPager(criteria, result) : ""];
+  return [createPager(criteria, result), createSessionTable(result.sessions), result.has_more ? createPager(criteria, result) : ""];
 }
 
 /** @param {Route} route */
 export async function showSearch({ root, query, signal }) {
   const criteria = copyCriteria(query);
   const [notices, content] = [createElement("div"), createElement("div", { class: "stack" })];
-  root.append(createHeading("Sessions", createElement("a", { href: `#/top?${criteria}` }, "Top values →")), createFilterForm("sessions", criteria), notices, content);
+  const links = Object.entries({ campaigns: "Campaigns →", payloads: "Payloads →", top: "Top values →" }).map(([view, label]) => createElement("a", { href: `#/${view}?${criteria}` }, label));
+  root.append(createHeading("Sessions", createElement("div", { class: "pager" }, ...links)), createFilterForm("sessions", criteria), notices, content);
   await refreshUntilFinal(signal, async () => {
     /** @type {SearchResult} */
     const result = await fetchJson(`sessions?${query}`, signal);

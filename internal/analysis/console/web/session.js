@@ -14,8 +14,18 @@ function createSearchLink(criterion, value, label = value) {
   return createElement("a", { href: `#/sessions?${criterion}=${encodeURIComponent(value)}` }, label);
 }
 
-/** @param {Summary} summary */
-function createFacts(summary) {
+/** @type {Record<string, string>} */
+const pivotTitles = { hassh: "HASSH", ja4: "JA4", asn: "ASN", url: "URLs", rule: "Rules" };
+
+/** @param {Pivot[]} pivots @returns {[string, HTMLElement][]} */
+function createPivotFacts(pivots) {
+  return [...new Set(pivots.map(({ field }) => field))].map((name) => [pivotTitles[name] ?? name, createElement("div", { class: "badges pivots" },
+    ...pivots.filter(({ field }) => field === name).map(({ field, value, label = "" }) =>
+      createSearchLink(field, value, field === "visit" ? "All its sessions" : `${value} ${label}`.trimEnd())))]);
+}
+
+/** @param {SessionDetails} details */
+function createFacts({ summary, pivots }) {
   const facts = Object.entries({
     Start: formatTime(summary.start_time),
     Duration: formatDuration(summary),
@@ -23,9 +33,11 @@ function createFacts(summary) {
     Target: createSearchLink("target", removePort(summary.target), summary.target),
     Protocol: summary.protocol,
     User: formatUser(summary) || "–",
-    Persona: summary.persona,
+    Persona: createSearchLink("persona", summary.persona),
     Decoy: summary.decoy ?? "–",
     Handoff: createBadge(summary.handoff),
+    ...summary.typed && { Input: createSearchLink("typed", "yes", "typed key by key") },
+    ...Object.fromEntries(createPivotFacts(pivots)),
   }).map(([name, value]) => createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)));
   return createElement("dl", { class: "card facts" }, ...facts);
 }
@@ -79,12 +91,13 @@ class SessionActions {
 
   /** @type {import("./timeline.js").FileActionsFactory} */
   createFileActions = ({ number, sha256 }) => createElement("div", { class: "badges" },
-    this.#createDownloadButton("Download file", `file?number=${number}`, `${sha256}.sample`), createSearchLink("file-hash", sha256, "Sessions with this file →"));
+    this.#createDownloadButton("Download file", number === undefined ? `payload?sha256=${encodeURIComponent(sha256)}` : `file?number=${number}`, `${sha256}.sample`), createSearchLink("file-hash", sha256, "Sessions with this file →"));
 
   /** @param {Summary} summary */
   createButtons({ id, tier, end_time }) {
     const buttons = Object.entries({ cast: "Download asciicast", pcapng: "Download pcapng", wire: "Download wire bytes" })
       .map(([format, label]) => this.#createDownloadButton(label, format, `${id}.${format}`));
+    buttons.push(this.#createDownloadButton("Download the visit", "bundle", `${id}.zip`));
     if (end_time || tier === "full") return buttons;
     const escalate = createActionButton("Escalate to a full machine", async () => {
       await this.#reportOutcome(callApi(`sessions/${id}/escalate`, this.route.signal, "POST"));
@@ -143,7 +156,7 @@ export async function showSession(route) {
     actions.removeOutdatedNotice(summary);
     updateChildren(heading, createHeading(createElement("span", {}, "Session ", createElement("code", { class: "muted" }, summary.id)), ...actions.createButtons(summary)));
     updateChildren(notices, createNotice(details.warning || details.freshness.failure));
-    updateChildren(facts, createFacts(summary));
+    updateChildren(facts, createFacts(details));
     const rows = createTimelineRows(items, actions.createFileActions);
     const linkedRow = rows.find(({ id }) => id === `item-${query.get("item")}`);
     linkedRow?.setAttribute("aria-current", "true");

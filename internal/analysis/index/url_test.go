@@ -1,12 +1,10 @@
-package export
+package index
 
 import (
 	"slices"
 	"strings"
 	"testing"
 
-	"decoysplice/internal/analysis/index"
-	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/protocol/event"
 )
 
@@ -18,7 +16,7 @@ func TestURLsAreFoundWhole(t *testing.T) {
 		`printf "http://a/x\n"; echo wget http://c/x\;chmod +x x`:       {"http://a/x", "http://c/x"},
 		`echo 'http://a/b; http://a/ü' ://`:                             {"http://a/b", "http://a/%C3%BC"},
 	} {
-		if actual := FindURLs(index.FeedItem{Activity: index.Activity{Command: command}}); !slices.Equal(actual, expected) {
+		if actual := (Activity{Command: command}).FindURLs(); !slices.Equal(actual, expected) {
 			t.Errorf("%s has %q, expected %q", command, actual, expected)
 		}
 	}
@@ -26,17 +24,14 @@ func TestURLsAreFoundWhole(t *testing.T) {
 
 func TestLongURLIsFoundWhole(t *testing.T) {
 	url := "http://a/" + strings.Repeat("x", 100_000)
-	if !slices.Equal(FindURLs(index.FeedItem{Activity: index.Activity{Command: "wget " + url}}), []string{url}) {
+	if !slices.Equal(Activity{Command: "wget " + url}.FindURLs(), []string{url}) {
 		t.Error("the URL is missing or truncated")
 	}
 }
 
-func TestSinkholedURLIsOneSTIXLiteral(t *testing.T) {
-	var bundle Bundle
-	var output strings.Builder
-	testenv.RequireNoError(t, bundle.AddItem(index.FeedItem{Activity: index.Activity{Event: event.Egress{Protocol: "http", Detail: `GET http://a/b;c('\)`}}}))
-	testenv.RequireNoError(t, bundle.WriteJSON(&output))
-	if expected := `"[url:value = 'http://a/b;c(\\'\\\\)']"`; !strings.Contains(output.String(), expected) {
-		t.Errorf("the bundle lacks %s:\n%s", expected, &output)
+func TestURLsAreFoundInAProgramsArguments(t *testing.T) {
+	program := event.Program{Arguments: []string{"http://name/", "-q", "http://a/b;c(1)", "--proxy=http://d:8080", "cd /tmp;curl http://e/f|sh"}}
+	if actual, expected := (Activity{Event: program}).FindURLs(), []string{"http://a/b;c(1)", "http://d:8080", "http://e/f"}; !slices.Equal(actual, expected) {
+		t.Errorf("the URLs are %q, expected %q", actual, expected)
 	}
 }

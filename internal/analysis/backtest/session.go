@@ -1,0 +1,85 @@
+package backtest
+
+import (
+	"slices"
+
+	"decoysplice/internal/analysis/index"
+	"decoysplice/internal/cluster/rules"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
+)
+
+// session replays one recorded session under the tested rules.
+type session struct {
+	*backtest
+	protocol string
+	matcher  rules.Session
+	hits     []*Result
+
+	// commands holds those that prepareItem has been given.
+	commands []*index.FeedItem
+	// hasRecordedEscalation and startsOnFullMachine describe the log, and isEscalated the replay.
+	hasRecordedEscalation, startsOnFullMachine, isEscalated bool
+	// causes maps an item to the recorded escalation that follows it whatever the rules on commands are.
+	causes map[*index.FeedItem]string
+}
+
+// prepareItem counts the recorded escalation, and finds the position of each that no rule on commands has caused.
+func (s *session) prepareItem(item *index.FeedItem) {
+	switch details := item.Event.(type) {
+	case nil:
+		s.commands = append(s.commands, item)
+	case event.Attach:
+		s.startsOnFullMachine = details.Tier == string(protocol.Full)
+	case event.HandoffBegin:
+		if !s.hasRecordedEscalation {
+			s.hasRecordedEscalation = true
+			s.findNamed(s.protocol, details.Rule, rules.ActionEscalate).RecordedCount++
+		}
+		if s.set.IsCommandRule(details.Rule) {
+			return
+		}
+		// Later lines of a script can be in the log before the reply that escalates.
+		if position := slices.IndexFunc(s.commands, func(command *index.FeedItem) bool { return command.Command == details.Command }); position >= 0 {
+			item = s.commands[position]
+		}
+		if s.causes == nil {
+			s.causes = map[*index.FeedItem]string{}
+		}
+		s.causes[item] = details.Rule
+	}
+}
+
+func (s *session) applyItem(item *index.FeedItem) {
+	if item.Command != "" {
+		s.applyCommand(item)
+	}
+	if cause := s.causes[item]; cause != "" && (!rules.IsUnsupportedCause(cause) || s.matcher.GetUnsupportedTrigger(s.set) != nil) {
+		s.escalate(cause)
+	}
+}
+
+func (s *session) applyCommand(item *index.FeedItem) {
+	if s.limiters[item.Proxy] == nil {
+		s.limiters[item.Proxy] = &rules.Limiter{}
+	}
+	command := rules.Command{
+		Text: item.Command, Protocol: s.protocol, Persona: item.Session.Persona, Source: item.Session.Source.Addr(), Time: item.Time, Limiter: s.limiters[item.Proxy],
+	}
+	s.countHits(item.SessionID, command)
+	s.countMatches(s.matcher.FindTags(s.set, command), rules.ActionTag, rules.ActionAlert)
+	if s.isEscalated || s.startsOnFullMachine {
+		return
+	}
+	trigger, matches := s.matcher.FindTrigger(s.set, command)
+	if s.countMatches(matches, rules.ActionEscalate); trigger != nil {
+		s.escalate(trigger.Rule)
+	}
+}
+
+func (s *session) escalate(name string) {
+	if !s.isEscalated {
+		s.isEscalated = true
+		s.findNamed(s.protocol, name, rules.ActionEscalate).EscalationCount++
+	}
+}

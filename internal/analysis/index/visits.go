@@ -1,0 +1,171 @@
+package index
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"decoysplice/internal/capture/record"
+)
+
+// A visit is derived from the log: the sessions of one entry.machine, each of which starts within
+// Index.ReturnTTL of the end of an earlier one. The identifier of any of them names it.
+
+// visitChain is the latest visit of a machine.
+type visitChain struct {
+	// expiryTime is in Unix milliseconds.
+	expiryTime int64
+	// name is the first selected session, and sessionCount the number of those.
+	name         record.SessionID
+	sessionCount int
+}
+
+func (c *visitChain) isExpiredAt(id record.SessionID) bool {
+	return id.GetStartTime().UnixMilli() > c.expiryTime
+}
+
+func (c *visitChain) extendExpiry(session entry, returnTTL time.Duration) {
+	if session.endTime == 0 {
+		c.expiryTime = math.MaxInt64
+	}
+	c.expiryTime = max(c.expiryTime, session.endTime+returnTTL.Milliseconds())
+}
+
+// findVisit returns the sessions of the visit of the session that prefix names, by block.
+func (t *transaction) findVisit(prefix string) map[int64]*memberSet {
+	summary, err := t.findByPrefix(prefix)
+	if !t.checkError(err) {
+		return nil
+	}
+	type numberedEntry struct {
+		entry
+		number int64
+	}
+	state, _ := t.findSession(summary.ID)
+	machine, sessions := state.getMachine(), []numberedEntry{{entry: state.buildEntry(), number: state.number}}
+	if machine != 0 {
+		getAddressTerm := func(terms []term) term { return terms[len(terms)-1] }
+		filter := Filter{}.withTerm(getAddressTerm(listAddressTerms(termSource, state.Source.Addr()))).withTerm(getAddressTerm(listAddressTerms(termTarget, state.Target.Addr())))
+		t.visitBlocks(filter, func(_ *matcher, current blockRange, selected *memberSet) {
+			t.scanEntries(current.block, selected, func(offset uint16, session entry) {
+				if session.machine == machine && session.id != state.ID {
+					sessions = append(sessions, numberedEntry{entry: session, number: current.block*blockSize + int64(offset)})
+				}
+			})
+		})
+	}
+	slices.SortFunc(sessions, func(a, b numberedEntry) int { return compareEntries(a.entry, b.entry) })
+	var chain visitChain
+	members := map[int64]*memberSet{}
+	for _, session := range sessions {
+		if chain.isExpiredAt(session.id) {
+			if session.id.Compare(state.ID) > 0 {
+				break
+			}
+			clear(members)
+		}
+		chain.extendExpiry(session.entry, t.index.ReturnTTL)
+		if members[session.number/blockSize] == nil {
+			members[session.number/blockSize] = &memberSet{}
+		}
+		members[session.number/blockSize].addOffset(uint16(session.number % blockSize))
+	}
+	return members
+}
+
+func matchVisit(f *Filter, value string) error {
+	_, _, err := parsePrefix(value)
+	f.selectors = append(f.selectors, selector{isFixed: true, bind: func(t *transaction) memberFinder {
+		members := t.findVisit(value)
+		return func(block int64, _ *memberSet) (found memberSet) {
+			if members[block] != nil {
+				found = *members[block]
+			}
+			return found
+		}
+	}})
+	return err
+}
+
+// visitCounter chains the sessions of a time range, and keeps the visits with the most selected ones.
+type visitCounter struct {
+	returnTTL time.Duration
+	limit     int
+	chains    map[uint64]visitChain
+	// largest is sorted by finishChain, and has at most limit elements.
+	largest []visitChain
+}
+
+type visitMember struct {
+	entry
+	isSelected bool
+}
+
+func (t *transaction) rankVisits(filter Filter, limit int) Ranking {
+	counter := visitCounter{returnTTL: t.index.ReturnTTL, limit: limit, chains: map[uint64]visitChain{}}
+	ranking, m, sweepSize := Ranking{Values: []RankedValue{}}, newMatcher(t, filter), blockSize
+	var pending []visitMember
+	// addPending adds the sessions before end. Blocks overlap, so later ones have to wait.
+	addPending := func(end record.SessionID) {
+		slices.SortFunc(pending, func(a, b visitMember) int { return compareEntries(a.entry, b.entry) })
+		count := 0
+		for ; count < len(pending) && pending[count].id.Compare(end) < 0; count++ {
+			counter.addSession(pending[count])
+		}
+		if pending = slices.Delete(pending, 0, count); len(counter.chains) > sweepSize {
+			counter.finishChains(func(chain *visitChain) bool { return chain.isExpiredAt(end) })
+			sweepSize = max(2*len(counter.chains), blockSize)
+		}
+	}
+	t.visitBlocks(Filter{startID: filter.startID, endID: filter.endID}, func(_ *matcher, current blockRange, inRange *memberSet) {
+		addPending(current.first)
+		selected := m.selectMembers(current)
+		ranking.SessionCount += selected.countMembers()
+		t.scanEntries(current.block, inRange, func(offset uint16, session entry) {
+			if session.machine != 0 {
+				pending = append(pending, visitMember{entry: session, isSelected: selected.hasOffset(offset)})
+			}
+		})
+	})
+	addPending(m.endID)
+	counter.finishChains(func(*visitChain) bool { return true })
+	for _, chain := range counter.largest {
+		ranking.Values = append(ranking.Values, RankedValue{Value: chain.name.String(), SessionCount: chain.sessionCount})
+	}
+	return ranking
+}
+
+func (c *visitCounter) addSession(session visitMember) {
+	chain := c.chains[session.machine]
+	if chain.isExpiredAt(session.id) {
+		c.finishChain(chain)
+		chain = visitChain{}
+	}
+	if chain.extendExpiry(session.entry, c.returnTTL); session.isSelected {
+		if chain.sessionCount++; chain.sessionCount == 1 {
+			chain.name = session.id
+		}
+	}
+	c.chains[session.machine] = chain
+}
+
+func (c *visitCounter) finishChains(isFinished func(*visitChain) bool) {
+	for machine, chain := range c.chains {
+		if isFinished(&chain) {
+			c.finishChain(chain)
+			delete(c.chains, machine)
+		}
+	}
+}
+
+func (c *visitCounter) finishChain(chain visitChain) {
+	index, _ := slices.BinarySearchFunc(c.largest, chain, func(a, b visitChain) int {
+		if a.sessionCount != b.sessionCount {
+			return b.sessionCount - a.sessionCount
+		}
+		return a.name.Compare(b.name)
+	})
+	if chain.sessionCount > 0 && index < c.limit {
+		c.largest = slices.Insert(c.largest, index, chain)[:min(len(c.largest)+1, c.limit)]
+	}
+}
