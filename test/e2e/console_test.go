@@ -37,7 +37,7 @@ func (a *analysis) startConsole(t *testing.T) (baseURL, token string) {
 
 func (a *analysis) checkAuthorization(t *testing.T, baseURL, token string) {
 	session := "sessions/" + a.abortedID
-	for _, call := range []string{"GET overview", "GET aborts", "GET top/user", "GET sessions", "GET " + session, "GET " + session + "/export/cast", "POST " + session + "/escalate", "GET unknown"} {
+	for _, call := range []string{"GET overview", "GET health", "GET campaigns", "GET payloads", "POST backtest", "GET aborts", "GET top/user", "GET sessions", "GET " + session, "GET " + session + "/export/cast", "POST " + session + "/escalate", "GET unknown"} {
 		for _, authorization := range []string{"", "Bearer ", "Bearer " + token[1:], token} {
 			method, path, _ := strings.Cut(call, " ")
 			request, _ := http.NewRequestWithContext(t.Context(), method, baseURL+"api/v1/"+path+"?token="+token, nil)
@@ -114,6 +114,8 @@ func (a *analysis) checkPages(t *testing.T, baseURL, token string) {
 	b.runSteps(chromedp.Navigate(baseURL + "?without-token"))
 	b.expectPage("sign-in", "h1", "Sign in")
 	b.runSteps(chromedp.Navigate(baseURL + "#token=" + token))
+	b.expectPage("new", "h1", "What is new")
+	b.runSteps(chromedp.Click(`header nav a[href="#/overview"]`))
 	b.expectPage("overview", `[data-state="up"]`, "proxy-1")
 	expectSubstrings(t, b.readText(".chart h2"), "Live sessions", "Handoffs", "Handoff stall", "Votes", "Nodes", "Egress")
 

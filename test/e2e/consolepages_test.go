@@ -137,12 +137,12 @@ func (c *recordedConsole) checkSignIn() {
 	c.runSteps(chromedp.Navigate(c.baseURL + "?wrong#token=wrong"))
 	c.waitForText(".sign-in .notice", "The token is wrong")
 	c.runSteps(chromedp.SendKeys(`input[name="token"]`, consoleToken+"\r"))
-	c.waitForText("h1", "Overview")
+	c.waitForText("h1", "What is new")
 }
 
 func (c *recordedConsole) checkSearchPages() {
 	c.openRoute("sessions")
-	c.runSteps(chromedp.SendKeys(`input[name="user"]`, "bulk "), chromedp.SendKeys(`input[name="protocol"]`, "SMTP \r"))
+	c.runSteps(chromedp.Click(".expander"), chromedp.SendKeys(`input[name="user"]`, "bulk "), chromedp.SendKeys(`input[name="protocol"]`, "SMTP \r"))
 	addresses := map[string]bool{}
 	for first := int64(1); first < generatedSessionCount; first += 100 {
 		c.waitForText(".pager", fmt.Sprintf("[%s to %s of 8,300 sessions", humanize.Comma(first), humanize.Comma(first+99)))
@@ -152,7 +152,7 @@ func (c *recordedConsole) checkSearchPages() {
 	}
 	expectEqual(c.t, fmt.Sprint(len(addresses), c.readText("[rel=next]"), c.readText(".empty")), fmt.Sprint(generatedSessionCount))
 
-	c.runSteps(chromedp.Click(".heading a"))
+	c.runSteps(chromedp.Click(`.heading a[href^="#/top"]`))
 	c.expectPhoneLayout("top", ".ranking", "long password long password long password ")
 	c.runSteps(chromedp.Click(".ranking a:has(em)"))
 	c.waitForText(".chip", "password is empty")

@@ -133,6 +133,8 @@ func (a *analysis) checkOverviewOfOutage(t *testing.T) {
 	b := startBrowser(t)
 	b.runSteps(chromedp.Navigate(address.FindString(readOutput()) + "#token=" + consoleToken))
 	b.expectPhoneLayout("serving", `.service[data-state="up"]`, "Attackers are being served")
+	b.clickText("header a", "Overview")
+	b.expectPhoneLayout("overview", ".figure h2", "Live sessions")
 	expectSubstrings(t, b.readText(".figure h2"), "Handoffs within 20 ms", "Left after a handoff")
 	var metrics string
 	for _, node := range deployment.Proxies {
