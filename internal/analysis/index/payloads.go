@@ -44,13 +44,16 @@ func formatHash(hash [sha256.Size]byte) fieldValue {
 	return fieldValue{text: hex.EncodeToString(hash[:])}
 }
 
-// scanFileUses calls visit for each file that is not empty, in each of the sessions selected in block.
+// scanFileUses calls visit for each file of the sessions selected in block, unless it is empty or only a shell's history.
 func (t *transaction) scanFileUses(block int64, selected *memberSet, visit func(hash [sha256.Size]byte, offset uint16)) {
 	if *selected == (memberSet{}) {
 		return
 	}
+	// Other sessions may have the content of a history file under another name.
+	histories := map[string]string{}
+	t.scanPostings(block, termHistoryFile, func(value, encoded []byte) { histories[string(value)] = string(encoded) })
 	t.scanPostings(block, termFile, func(value, encoded []byte) {
-		if len(value) != sha256.Size || [sha256.Size]byte(value) == emptyFileHash {
+		if len(value) != sha256.Size || [sha256.Size]byte(value) == emptyFileHash || histories[string(value)] == string(encoded) {
 			return
 		}
 		for offset := range decodeOffsets(encoded) {

@@ -41,6 +41,7 @@ const (
 	termJA4
 	termRule
 	termURL
+	termHistoryFile
 )
 
 func newTerm(kind termKind, value string) term {

@@ -163,6 +163,9 @@ func (t *transaction) indexMachineActivity(state *sessionState, activity Activit
 		state.Legs.addStoredPath(details, activity.Time.UnixNano())
 		if state.HasFileReports = true; details.SHA256 != "" {
 			t.saveDigest(Content{SHA256: details.SHA256, Name: details.Path, Size: details.Size}, state.number/blockSize, activity.Time, 0)
+			if strings.HasSuffix(details.Path, "/.bash_history") {
+				return []term{newFileTerm(termFile, details.SHA256), newFileTerm(termHistoryFile, details.SHA256)}
+			}
 			return []term{newFileTerm(termFile, details.SHA256)}
 		}
 	}

@@ -1,6 +1,6 @@
 import { postForLines } from "./api.js";
 import { createActionButton, createElement, createHeading, createNotice, createTable, updateChildren } from "./dom.js";
-import { copyCriteria, createFilterForm } from "./filters.js";
+import { createFilterForm } from "./filters.js";
 import { formatCount } from "./format.js";
 
 const exampleRules = "version: 1\nescalate:\n  ssh:\n    - {name: download, pattern: '\\b(wget|curl)\\s', rate_per_source: 1/h}\n";
@@ -33,6 +33,8 @@ export async function showBacktest({ root, query, signal }) {
   const editor = createElement("textarea", { name: "rules", rows: 12, spellcheck: "false" });
   editor.value = sessionStorage.getItem("rules") ?? exampleRules;
   editor.addEventListener("input", () => sessionStorage.setItem("rules", editor.value));
+  const filters = createFilterForm("backtest", query);
+  filters.querySelector(".primary")?.remove();
   const content = createElement("div", { class: "stack" });
   /** @param {BacktestLine} line */
   const showLine = ({ done_count, total_count, results, failure }) => {
@@ -41,10 +43,10 @@ export async function showBacktest({ root, query, signal }) {
     else updateChildren(content, createElement("span", { role: "status" }, `${done_count} of ${total_count} sessions tested`), createElement("progress", { value: done_count, max: total_count }));
   };
   const button = createActionButton("Run the backtest", () =>
-    postForLines(`backtest?${copyCriteria(query)}`, editor.value, signal, showLine).catch((error) => updateChildren(content, createNotice(error))));
+    postForLines(`backtest?${filters.readCriteria()}`, editor.value, signal, showLine).catch((error) => updateChildren(content, createNotice(error))));
   button.className = "primary";
   root.append(createHeading("Backtest"),
     createElement("p", { class: "muted" }, "Applies a whole rules file to the matching sessions. The running rules stay as they are."),
-    createFilterForm("backtest", query),
+    filters,
     createElement("div", { class: "card stack backtest" }, createElement("label", {}, "Rules file", editor), createElement("div", {}, button)), content);
 }

@@ -82,11 +82,11 @@ export function createFilterForm(view, query, ownFields = []) {
   });
   form.append(createElement("button", { class: "primary" }, "Search"), expander);
   if (chips.length) form.append(createElement("div", { class: "badges" }, ...chips.map((criterion) => createChip(view, criteria, criterion))));
+  const readCriteria = () => new URLSearchParams([...controls.map(({ name, value }) => [name, value.trim()]).filter(([, value]) => value), ...chips]);
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    const typed = controls.map(({ name, value }) => [name, value.trim()]).filter(([, value]) => value);
-    history.pushState(null, "", `#/${view}?${new URLSearchParams([...typed, ...chips])}`);
+    history.pushState(null, "", `#/${view}?${readCriteria()}`);
     dispatchEvent(new Event("hashchange"));
   });
-  return form;
+  return Object.assign(form, { readCriteria });
 }
