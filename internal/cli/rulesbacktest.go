@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
@@ -72,5 +73,8 @@ func printBacktest(output io.Writer, results []*backtest.Result, sessionCount in
 		}
 	}
 	total := fmt.Sprintf("Of %d sessions with commands, %d escalated and %d would (%+d).", sessionCount, recordedCount, escalationCount, escalationCount-recordedCount)
+	if slices.ContainsFunc(results, func(result *backtest.Result) bool { return result.EscalationChange < 0 }) {
+		total += " A command that a rule no longer matches still escalates if the emulator cannot answer it."
+	}
 	return printTables(output, rows, examples, [][]any{{total}})
 }

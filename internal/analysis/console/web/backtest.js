@@ -18,6 +18,8 @@ function createResults(results, sessionCount) {
   const headers = ["Rule", "Protocol", "Action", "Hits", "Sessions", "Tagged", "Limited", "Escalated", "Would escalate", "Change", "Examples"];
   return [
     createElement("h2", {}, `Of ${formatCount(sessionCount, "session")} with commands, ${recordedCount} escalated and ${escalationCount} would (${formatChange(escalationCount - recordedCount)}).`),
+    results.some(({ escalation_change }) => escalation_change < 0)
+      ? createElement("p", { class: "muted" }, "A command that a rule no longer matches still escalates if the emulator cannot answer it.") : "",
     createTable(headers, results.map((result) => [
       result.rule, result.protocol, result.action,
       ...[result.hit_count, result.session_count, result.tag_count, result.limited_count, result.recorded_escalation_count, result.escalation_count].map(String),
