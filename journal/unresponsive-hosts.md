@@ -44,3 +44,10 @@ Detection takes 0.35 s of that. The rest is the replay, here of about 200 comman
 ## What remains
 
 The stall grows with the transcript: 2,000 commands on a full machine take about 7 s.
+
+## Sessions on healthy hosts
+
+An agent also owns visits. While one was paused, writes of healthy cheap sessions stalled for up to 1.15 s: 500 ms until a member joined the
+third owner, or 1 s until it gave up a segment's holder. A shorter timeout for segments would repeat writes whenever a disk is slow. A slow write now asks
+the owners for views, which need no sync, and changes its holder if one is 80 ms late. The longest stall of a healthy session fell to 0.16 s (one run, at a load average of 43).
+A login still waits until an owner counts as silent, so that time fell from 500 to 200 ms.

@@ -25,6 +25,10 @@ type appendQueue struct {
 	isRunning       bool
 	// segment, unless it is nil, is the member's latest. Only runAppends uses it, and it ends with the membership.
 	segment *blobWriter
+	// segmentContext ends its calls. The member's mutex guards cancelSegment and holderNames.
+	segmentContext context.Context
+	cancelSegment  context.CancelCauseFunc
+	holderNames    []string
 }
 
 // queuedItem is a delta unless change is set.
@@ -159,10 +163,14 @@ func (m *Member) extendLog(log deltaLog, batch []queuedItem) (deltaLog, error) {
 	}
 	timeouts := backoff.Backoff{Minimum: time.Second, Maximum: transferTimeout}
 	delays := backoff.Backoff{Minimum: time.Millisecond, Maximum: time.Second}
+	defer time.AfterFunc(holderProbeDelay, m.probeOwners).Stop()
 	for refusalCount := 0; ; {
 		err := m.writeSegment(log, batch, timeouts.RecordFailure())
 		if err == nil {
 			return log.withSegment(m.appends.segment.blob), nil
+		}
+		if cause := context.Cause(m.appends.segmentContext); errors.Is(cause, errHolderLate) {
+			err = cause
 		}
 		m.recordHolderFailure(err)
 		if failed := m.appends.segment; failed != nil {
@@ -182,11 +190,10 @@ func (m *Member) extendLog(log deltaLog, batch []queuedItem) (deltaLog, error) {
 }
 
 // writeSegment makes the member's segment end with the tail of log and batch.
-func (m *Member) writeSegment(log deltaLog, batch []queuedItem, timeout time.Duration) (err error) {
+func (m *Member) writeSegment(log deltaLog, batch []queuedItem, timeout time.Duration) error {
 	q, segments := &m.appends, log.listSegments()
 	if q.segment == nil || len(segments) == 0 || segments[len(segments)-1] != q.segment.blob {
-		q.segment.close()
-		if q.segment, err = m.createBlob(m.ctx, log.countKeptFrames()+1, timeout); err != nil {
+		if err := m.createSegment(log.countKeptFrames()+1, timeout); err != nil {
 			return err
 		}
 	}

@@ -141,6 +141,8 @@ func (m *Member) rankHoldersLocked(groups []ownerGroup) (names []string) {
 		}
 		if owner := m.owners[index]; owner.view != nil && owner.view.RemainingBytes == 0 {
 			penalty = 2
+		} else if owner.isLate {
+			penalty = 1
 		}
 		return 4*m.holderFailures[name] + penalty
 	}
@@ -150,14 +152,22 @@ func (m *Member) rankHoldersLocked(groups []ownerGroup) (names []string) {
 
 // createBlob returns the writer of a new blob on the member's current owners.
 func (m *Member) createBlob(ctx context.Context, firstFrame uint64, timeout time.Duration) (*blobWriter, error) {
+	return m.createBlobOn(ctx, m.selectBlobHolders(), firstFrame, timeout)
+}
+
+func (m *Member) selectBlobHolders() []string {
 	m.mutex.Lock()
 	ownerNames := m.rankHoldersLocked(m.groups[len(m.groups)-1:])
 	m.mutex.Unlock()
-	if len(ownerNames) == 0 {
+	return m.client.selectHolders(ownerNames, ownerNames)
+}
+
+func (m *Member) createBlobOn(ctx context.Context, holderNames []string, firstFrame uint64, timeout time.Duration) (*blobWriter, error) {
+	if len(holderNames) == 0 {
 		return nil, ErrNoQuorum
 	}
 	request := callRequest{Key: NewKey(m.binding), Blob: Blob{ID: rand.Uint64() | 1, FirstFrame: firstFrame}}
-	return m.client.openBlobWriter(ctx, m.client.selectHolders(ownerNames, ownerNames), timeout, request)
+	return m.client.openBlobWriter(ctx, holderNames, timeout, request)
 }
 
 // recordHolderFailure lowers the rank of the owner that err names, if any.

@@ -11,7 +11,7 @@ import (
 )
 
 // answerTimeout is the silence after which a member relies on its other owners.
-const answerTimeout = 500 * time.Millisecond
+const answerTimeout = 200 * time.Millisecond
 
 // ownerLink is a member's connection to one owner.
 type ownerLink struct {
@@ -30,18 +30,14 @@ type ownerLink struct {
 	sentRequest     request
 	hasWriter       bool
 	// silenceTimer runs while a view is outstanding.
-	silenceTimer        *time.Timer
-	hasFailed, isSilent bool
+	silenceTimer                *time.Timer
+	requestTime                 time.Time
+	hasFailed, isLate, isSilent bool
 }
 
 func startOwnerLinkLocked(m *Member, agent candidate) *ownerLink {
-	o := &ownerLink{candidate: agent, member: m}
-	o.silenceTimer = time.AfterFunc(answerTimeout, func() {
-		m.update(func() {
-			o.isSilent = !o.isAcknowledged()
-			m.joinOwnersLocked()
-		})
-	})
+	o := &ownerLink{candidate: agent, member: m, requestTime: time.Now()}
+	o.silenceTimer = time.AfterFunc(lateTimeout, func() { m.update(o.handleSilenceLocked) })
 	go o.maintainMembership()
 	return o
 }
@@ -113,7 +109,7 @@ func (o *ownerLink) readViews(conn protocol.Conn) {
 
 func (o *ownerLink) setView(next view) {
 	m, isNewRound := o.member, o.view == nil || o.view.Recovery.RoundID != next.Recovery.RoundID
-	o.view, o.hasFailed, o.isSilent = &next, false, false
+	o.view, o.hasFailed, o.isLate, o.isSilent = &next, false, false, false
 	o.sentRequest.Record = mergeRecords(o.sentRequest.Record, next.Record)
 	for _, other := range m.owners {
 		if isNewRound && other.view != nil && other.view.Recovery.RoundID != next.Recovery.RoundID {
@@ -168,7 +164,8 @@ func (o *ownerLink) writeRequests() {
 		o.sequence++
 		conn, next := o.conn, o.buildRequest()
 		o.sentRequest, o.freedBlobs = next, nil
-		o.silenceTimer.Reset(answerTimeout)
+		o.requestTime = time.Now()
+		o.silenceTimer.Reset(lateTimeout)
 		m.mutex.Unlock()
 		message, err := encodeMessage(next)
 		if err == nil {
