@@ -2,7 +2,6 @@ package audit
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"decoysplice/internal/decoy/sandbox/control"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 )
@@ -153,7 +153,10 @@ func (r *Recorder) addMount(root *os.Root, name string) error {
 	}
 	r.mounts[name] = directory
 	r.mountPoints.Store(getStatus(directory).Mnt_id, path.Join("/", name))
-	return errors.Join(r.watcher.ignoreDevices(directory), r.watcher.watchMount(directory, r))
+	if name == control.DeviceMount {
+		r.watcher.ignoreDevices(directory)
+	}
+	return r.watcher.watchMount(directory, r)
 }
 
 // getPath adds the mount point, which the kernel omits once the sandbox has ended.

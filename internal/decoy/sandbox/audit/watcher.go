@@ -12,6 +12,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/decoy/sandbox/control"
 )
 
 // watcher is shared by all recorders, because a user can have only 128 fanotify groups.
@@ -79,16 +81,16 @@ func (w *watcher) findRecorder(file *os.File) (*Recorder, *unix.Statx_t) {
 	return recorder, status
 }
 
-// ignoreDevices keeps each close of /dev/null from being an event.
-func (w *watcher) ignoreDevices(directory *os.File) error {
+// ignoreDevices keeps each close of /dev/null from being an event. directory is /dev.
+func (w *watcher) ignoreDevices(directory *os.File) {
 	const flags = unix.FAN_MARK_ADD | unix.FAN_MARK_IGNORED_MASK | unix.FAN_MARK_IGNORED_SURV_MODIFY | unix.FAN_MARK_DONT_FOLLOW
-	entries, err := directory.ReadDir(-1)
-	for _, entry := range entries {
-		if entry.Type()&os.ModeDevice != 0 {
-			_ = unix.FanotifyMark(w.writeGroup, flags, unix.FAN_CLOSE_WRITE, int(directory.Fd()), entry.Name()) // addWrite drops its events otherwise
+	for _, device := range control.Devices {
+		// The visit may have replaced it with a file. addWrite drops the events of a device that has no mark.
+		var status unix.Stat_t
+		if unix.Fstatat(int(directory.Fd()), device.Name, &status, unix.AT_SYMLINK_NOFOLLOW) == nil && status.Mode&unix.S_IFMT == unix.S_IFCHR {
+			_ = unix.FanotifyMark(w.writeGroup, flags, unix.FAN_CLOSE_WRITE, int(directory.Fd()), device.Name)
 		}
 	}
-	return err
 }
 
 // watchMount lasts as long as the mount of directory does.
