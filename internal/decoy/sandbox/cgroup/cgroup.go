@@ -3,7 +3,6 @@
 package cgroup
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,10 +27,7 @@ const (
 	cpuPeriodMicroseconds = 100_000
 )
 
-var (
-	ownPrefix    = NamePrefix + rand.Text()[:8] + "-"
-	createdCount atomic.Uint64
-)
+var createdCount atomic.Uint64
 
 var getParents = sync.OnceValue(func() []parent {
 	parents, err := findParents()
@@ -43,6 +38,9 @@ var getParents = sync.OnceValue(func() []parent {
 	})
 	if !slices.ContainsFunc(parents, func(p parent) bool { return slices.Contains(p.controllers, memoryController) }) {
 		slog.Warn("the memory of slots is only polled, because no memory cgroup is delegated to this process", "error", err)
+	}
+	for _, p := range parents {
+		lockOwnership(p.directory, ownerID) // until the process exits
 	}
 	if len(parents) > 0 {
 		go func() {
@@ -61,24 +59,6 @@ func Prepare() (controllers []string) {
 		controllers = append(controllers, p.controllers...)
 	}
 	return controllers
-}
-
-// RemoveUnused removes the cgroups that exited processes have left in this one's cgroup.
-func RemoveUnused() error {
-	parents, err := findParents()
-	removeUnused(parents)
-	return err
-}
-
-func removeUnused(parents []parent) {
-	for _, p := range parents {
-		entries, _ := os.ReadDir(p.directory) // The next call tries again.
-		for _, entry := range entries {
-			if strings.HasPrefix(entry.Name(), NamePrefix) && !strings.HasPrefix(entry.Name(), ownPrefix) {
-				_ = unix.Rmdir(filepath.Join(p.directory, entry.Name())) // The kernel keeps a cgroup that has a process.
-			}
-		}
-	}
 }
 
 // Limits bounds one Group.
@@ -104,10 +84,10 @@ type Group struct {
 // AddProcess moves the process pid, which has no child yet, into new cgroups.
 func (g *Group) AddProcess(pid int, limits Limits) error {
 	const attemptCount = 3
-	g.name, g.parents = fmt.Sprint(ownPrefix, createdCount.Add(1)), getParents()
+	g.name, g.parents = formatName(ownerID, createdCount.Add(1)), getParents()
 	for _, p := range g.parents {
 		err := g.addToHierarchy(p, pid, limits)
-		// Another process's removeUnused can remove a cgroup that is still empty.
+		// Without the lock of ownerID, another process can remove a cgroup that is still empty.
 		for attempt := 1; attempt < attemptCount && (errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENODEV)); attempt++ {
 			err = g.addToHierarchy(p, pid, limits)
 		}
