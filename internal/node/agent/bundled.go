@@ -206,11 +206,15 @@ func (b *bundledBackend) openLeg(held *lease, request link.OpenRequest) (protoco
 	if b.host.IsVM() {
 		request.Refresh = &link.Refresh{Time: time.Now(), Entropy: rand.Text()}
 	}
-	// The end of the lease does not cancel the open. The release could then
-	// arrive before it, and the slot would leak.
+	// A release during a speculative open ends its wait for a slot. It can arrive before the open,
+	// so that is not canceled, and another release follows it.
+	createsSlot, sendRelease := held.slot.decoy.Tier == protocol.Full && !request.Returning, func() { client.Send(link.FrameRelease, request.SlotID) }
+	if createsSlot && request.Speculative && !b.host.IsSingleSlot() { // A whole machine confirms each release.
+		defer context.AfterFunc(held.slot.ctx, sendRelease)()
+	}
 	leg, err := client.Open(context.Background(), request)
-	if held.slot.decoy.Tier == protocol.Full && !request.Returning {
-		context.AfterFunc(held.slot.ctx, func() { client.Send(link.FrameRelease, request.SlotID) })
+	if createsSlot {
+		context.AfterFunc(held.slot.ctx, sendRelease)
 	}
 	if errors.Is(err, link.ErrRefused) {
 		return nil, err

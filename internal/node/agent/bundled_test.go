@@ -18,9 +18,10 @@ import (
 
 // hungHost sends heartbeats, but finishes no open until resume is closed.
 type hungHost struct {
-	resume       chan struct{}
-	slots        sync.Map
-	releaseCount atomic.Int64
+	resume chan struct{}
+	slots  sync.Map
+	// earlyReleaseCount counts the releases of slots that do not exist.
+	releaseCount, earlyReleaseCount atomic.Int64
 }
 
 func (h *hungHost) Open(ctx context.Context, request link.OpenRequest) (protocol.Conn, error) {
@@ -34,6 +35,8 @@ func (h *hungHost) HandleFrame(frame link.Frame) error {
 	err := frame.Decode(link.FrameRelease, &slotID)
 	if _, exists := h.slots.LoadAndDelete(slotID); exists {
 		h.releaseCount.Add(1)
+	} else {
+		h.earlyReleaseCount.Add(1)
 	}
 	return err
 }
@@ -76,7 +79,7 @@ func TestReturningOpenThatLosesItsHostIsNoRefusalOfTheSlot(t *testing.T) {
 	}
 }
 
-func TestOpenOnHungHostTimesOutAndLeaksNoSlot(t *testing.T) {
+func connectHungHost(t *testing.T) (proxyHandler, *bundledBackend, *hungHost) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testenv.RequireNoError(t, err)
 	address, hung := listener.Addr().(*net.TCPAddr).AddrPort(), &hungHost{resume: make(chan struct{})}
@@ -94,8 +97,23 @@ func TestOpenOnHungHostTimesOutAndLeaksNoSlot(t *testing.T) {
 		link.Serve(t.Context(), listener, func(context.Context, *link.Control) link.Handler { return hung })
 	})
 	testenv.WaitUntil(t, "the host is ready", func() bool { return a.table.checkHosts() == nil })
+	return proxyHandler{agent: a}, backend, hung
+}
 
-	handler, request := proxyHandler{agent: a}, link.OpenRequest{Decoy: "decoy", Binding: protocol.Binding{Protocol: "ssh"}}
+func TestAbandonedSpeculativeOpenIsReleasedBeforeAndAfterItsAnswer(t *testing.T) {
+	handler, _, hung := connectHungHost(t)
+	_, err := handler.Open(t.Context(), link.OpenRequest{Decoy: "decoy", Speculative: true, Binding: protocol.Binding{Protocol: "ssh"}})
+	if !errors.Is(err, errOpenTimeout) {
+		t.Fatalf("the error is %v, expected errOpenTimeout", err)
+	}
+	testenv.WaitUntil(t, "the pending open is released", func() bool { return hung.earlyReleaseCount.Load() == 1 })
+	close(hung.resume)
+	testenv.WaitUntil(t, "the late slot is released", func() bool { return hung.releaseCount.Load() == 1 })
+}
+
+func TestOpenOnHungHostTimesOutAndLeaksNoSlot(t *testing.T) {
+	handler, backend, hung := connectHungHost(t)
+	request := link.OpenRequest{Decoy: "decoy", Binding: protocol.Binding{Protocol: "ssh"}}
 	for index := range abandonedOpenLimit + 5 {
 		if _, err := handler.Open(t.Context(), request); !errors.Is(err, errOpenTimeout) {
 			t.Fatalf("open %d returned the error %v, expected errOpenTimeout", index, err)

@@ -20,11 +20,13 @@ const openTimeout = 30 * time.Second
 
 // agentHandler serves one incarnation of the agent. It implements link.Handler.
 type agentHandler struct {
-	ctx             context.Context // ends with the incarnation
-	host            *Host
-	control         *link.Control
-	workers         *sync.WaitGroup
-	slots           sync.Map // slot id to *leasedSlot
+	ctx     context.Context // ends with the incarnation
+	host    *Host
+	control *link.Control
+	workers *sync.WaitGroup
+	slots   sync.Map // slot id to *leasedSlot
+	// acquisitions maps the id of a slot that is being acquired to the context.CancelFunc of that.
+	acquisitions    sync.Map
 	reportStart     sync.Once
 	generationStart sync.Once
 }
@@ -110,11 +112,20 @@ func (a *agentHandler) resolveSlot(ctx context.Context, machine *full.Machine, r
 	if request.Speculative {
 		acquire = machine.AcquireSpeculative
 	}
-	slot, err := acquire(ctx, request.Binding)
+	slot, err := a.acquireUntilRelease(ctx, request, acquire)
 	if err != nil {
 		return nil, err
 	}
 	return a.registerSlot(slot, request), nil
+}
+
+// acquireUntilRelease spares a server's start for a session that has left while it waited for one.
+func (a *agentHandler) acquireUntilRelease(ctx context.Context, request link.OpenRequest, acquire func(context.Context, protocol.Binding) (decoy.Slot, error)) (decoy.Slot, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	a.acquisitions.Store(request.SlotID, cancel)
+	defer a.acquisitions.Delete(request.SlotID)
+	return acquire(ctx, request.Binding)
 }
 
 func (a *agentHandler) registerSlot(resident decoy.Slot, request link.OpenRequest) *leasedSlot {
@@ -154,6 +165,9 @@ func (a *agentHandler) HandleFrame(frame link.Frame) error {
 	}
 	if err := frame.Decode(link.FrameRelease, &id); err != nil {
 		return err
+	}
+	if cancel, isAcquiring := a.acquisitions.Load(id); isAcquiring {
+		cancel.(context.CancelFunc)()
 	}
 	if slot := a.findSlot(id); slot != nil {
 		slot.release()

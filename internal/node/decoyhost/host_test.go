@@ -3,6 +3,7 @@ package decoyhost
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
@@ -57,6 +59,19 @@ func TestSlotLivesUntilItsReleaseOrTheEndOfTheIncarnation(t *testing.T) {
 	handler.workers.Wait()
 	if _, err := handler.Open(t.Context(), link.OpenRequest{Decoy: "full", SlotID: 2, Returning: true}); err == nil {
 		t.Error("slot 2 outlived the incarnation")
+	}
+}
+
+func TestReleaseEndsTheWaitForASlot(t *testing.T) {
+	handler := &agentHandler{host: new(Host)}
+	_, err := handler.acquireUntilRelease(t.Context(), link.OpenRequest{SlotID: 7}, func(ctx context.Context, _ protocol.Binding) (decoy.Slot, error) {
+		testenv.RequireNoError(t, handler.HandleFrame(link.Frame{Type: link.FrameRelease, Payload: []byte("6")}))
+		testenv.RequireNoError(t, ctx.Err())
+		testenv.RequireNoError(t, handler.HandleFrame(link.Frame{Type: link.FrameRelease, Payload: []byte("7")}))
+		return nil, ctx.Err()
+	})
+	if !errors.Is(err, context.Canceled) {
+		t.Errorf("the acquisition ended with %v, expected %v", err, context.Canceled)
 	}
 }
 
