@@ -26,6 +26,8 @@ type Mount struct {
 	Root int
 	// Changes is a descriptor of the upper layer of an overlay, and otherwise equals Root.
 	Changes int
+	// IsTmpfs is true if Changes is on a tmpfs, whose empty directories have a known size.
+	IsTmpfs bool
 }
 
 // Tree is the part of a sandbox's files that deltas can reach.
@@ -89,28 +91,54 @@ func setTimes(file *os.File, accessTime, modTime time.Time) error {
 	return unix.UtimesNanoAt(int(file.Fd()), "", times, unix.AT_EMPTY_PATH)
 }
 
-// listChanges calls visit for each file of the writable file systems, and for each whiteout. It
-// ignores errors, since programs can remove a file at any time.
+// changedFile is an entry of a writable file system. It is valid during its visit.
+type changedFile struct {
+	path   string
+	status unix.Stat_t
+	// parent and name are the arguments that name the file in a system call that follows no link.
+	parent int
+	name   string
+}
+
+// listChanges calls visit for each file of the writable file systems, and for each whiteout.
 func (t Tree) listChanges(visit func(filePath string, status *unix.Stat_t)) {
-	buffer := make([]byte, 32<<10)
+	t.visitChanges(func(file *changedFile) { visit(file.path, &file.status) })
+}
+
+// ConvertTimes applies convert to the access and modification times in the writable file
+// systems, except to those of devices. convert returns UTIME_OMIT for a time that stays.
+func (t Tree) ConvertTimes(convert func(unix.Timespec) unix.Timespec) {
+	t.visitChanges(func(file *changedFile) {
+		times := []unix.Timespec{convert(file.status.Atim), convert(file.status.Mtim)}
+		if file.status.Mode&unix.S_IFMT != unix.S_IFCHR && (times[0].Nsec != unix.UTIME_OMIT || times[1].Nsec != unix.UTIME_OMIT) {
+			_ = unix.UtimesNanoAt(file.parent, file.name, times, unix.AT_SYMLINK_NOFOLLOW) // a program may have protected it
+		}
+	})
+}
+
+// visitChanges ignores errors, since programs can remove a file at any time.
+func (t Tree) visitChanges(visit func(*changedFile)) {
+	const emptyTmpfsDirectorySize = 40
+	var buffer [8 << 10]byte
+	var file changedFile
 	for _, mount := range t.Mounts {
-		var root, status unix.Stat_t
-		if unix.Fstat(mount.Changes, &root) != nil {
+		if file = (changedFile{path: mount.Path, parent: mount.Changes, name: "."}); unix.Fstat(mount.Changes, &file.status) != nil {
 			continue
 		}
-		visit(mount.Path, &root)
-		for pending := []string{"."}; len(pending) > 0; pending = pending[1:] {
-			directory, err := openBeneath(mount.Changes, pending[0], unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOATIME)
+		device, mountPrefix := file.status.Dev, strings.TrimSuffix(mount.Path, "/")+"/"
+		visit(&file)
+		for prefixes := []string{mountPrefix}; len(prefixes) > 0; prefixes = prefixes[1:] {
+			directory, err := openBeneath(mount.Changes, prefixes[0][len(mountPrefix):], unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOATIME)
 			if err != nil {
 				continue
 			}
-			prefix := strings.TrimSuffix(path.Join(mount.Path, pending[0]), "/") + "/"
-			for _, name := range listNames(directory, buffer) {
-				if unix.Fstatat(directory, name, &status, unix.AT_SYMLINK_NOFOLLOW) != nil || status.Dev != root.Dev || t.isMountPoint(prefix+name) {
+			for _, name := range listNames(directory, buffer[:]) {
+				file.path, file.parent, file.name = prefixes[0]+name, directory, name
+				if unix.Fstatat(directory, name, &file.status, unix.AT_SYMLINK_NOFOLLOW) != nil || file.status.Dev != device || t.isMountPoint(file.path) {
 					continue
 				}
-				if visit(prefix+name, &status); isDirectory(status.Mode) {
-					pending = append(pending, path.Join(pending[0], name))
+				if visit(&file); isDirectory(file.status.Mode) && (!mount.IsTmpfs || file.status.Size != emptyTmpfsDirectorySize) {
+					prefixes = append(prefixes, file.path+"/")
 				}
 			}
 			unix.Close(directory)

@@ -14,7 +14,7 @@ import (
 	"decoysplice/internal/decoy/statedelta"
 )
 
-// deltaState is empty until a session has a delta or a baseline.
+// deltaState is empty until a session has a delta, a baseline or a late input.
 type deltaState struct {
 	tree filestate.Tree
 	// checkers is keyed by the session number of the requests.
@@ -32,7 +32,7 @@ func (g *guest) ensureTree() error {
 		if err != nil {
 			return err
 		}
-		tree.Mounts = append(tree.Mounts, filestate.Mount{Path: mountPoint, Root: root, Changes: root})
+		tree.Mounts = append(tree.Mounts, filestate.Mount{Path: mountPoint, Root: root, Changes: root, IsTmpfs: true})
 	}
 	tree.Mounts[len(tree.Mounts)-1].Changes = g.root.upper
 	g.deltas = deltaState{tree, map[int]*filestate.Checker{}}

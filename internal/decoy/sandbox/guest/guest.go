@@ -121,7 +121,7 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 		reply.Descriptors = make([]int, 1)
 		reply.Descriptors[0], err = unix.FcntlInt(uintptr(g.root.upper), unix.F_DUPFD_CLOEXEC, 3)
 	case *control.RestoreFileTimes:
-		g.restoreFileTimes(request)
+		err = g.restoreFileTimes(request)
 	case *control.TakeDeltas:
 		err = g.takeDeltas(request, descriptors)
 	case *control.CheckFiles:
