@@ -48,7 +48,9 @@ func (s *Sandbox) restoreFileTimes(input protocol.Message, sessionStartTime time
 		originalTime = sessionStartTime.Add(elapsed)
 		isLate = time.Since(originalTime) > maxUncorrectedLag
 	}
-	if isLate && r.endTime.Load() != 0 && originalTime.Sub(r.originalTime).Abs() < restoreResolution {
+	// An emulator's deltas have its modification times, and programs show access times in seconds.
+	isInSameSecond := input.Has(protocol.Emulated) && originalTime.Unix() == r.originalTime.Unix()
+	if isLate && r.endTime.Load() != 0 && (isInSameSecond || originalTime.Sub(r.originalTime).Abs() < restoreResolution) {
 		r.extendInterval()
 		return nil
 	}
