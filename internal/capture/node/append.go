@@ -25,6 +25,9 @@ type appendSession struct {
 	abort                      context.CancelCauseFunc
 	wakeup                     chan struct{}
 	receivedCount, syncedCount atomic.Uint64
+	// unstored holds the batches that await storeBatches, in buffers. The receiving goroutine owns both.
+	unstored []record.Batch
+	buffers  []*[]byte
 	// writeMutex is held while writing to conn, and keeps acknowledgements ascending.
 	writeMutex sync.Mutex
 	fences     *fenceTable
@@ -57,8 +60,10 @@ func (n *Node) serveAppend(ctx context.Context, conn *transport.Conn, writerName
 	return err
 }
 
+// receiveBatches stores together the batches that one system call has read.
 func (s *appendSession) receiveBatches(ctx context.Context) error {
-	for {
+	hasHook := s.conn.SetReadHook(func() { s.storeBatches(ctx) })
+	for ctx.Err() == nil {
 		buffer, ok := bufferPools[s.lane].Get().(*[]byte)
 		if !ok {
 			buffer = new([]byte)
@@ -74,12 +79,31 @@ func (s *appendSession) receiveBatches(ctx context.Context) error {
 			return err
 		}
 		s.receivedCount.Add(1)
-		err = s.store.Append(ctx, s.lane, batch, func(err error) {
-			bufferPools[s.lane].Put(buffer)
-			s.completeBatch(ctx, err)
-		})
-		if err != nil {
-			return err
+		s.unstored, s.buffers = append(s.unstored, batch), append(s.buffers, buffer)
+		if !hasHook {
+			s.storeBatches(ctx)
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// storeBatches commits the unstored batches itself if the store is idle. Otherwise it
+// queues them, and the next ones are received during their sync.
+func (s *appendSession) storeBatches(ctx context.Context) {
+	batches, buffers := s.unstored, s.buffers
+	s.unstored, s.buffers = batches[:0], buffers[:0]
+	defer clear(batches)
+	defer clear(buffers)
+	// A commit must not overtake an earlier batch, because acknowledgements are cumulative.
+	if len(batches) > 0 && s.syncedCount.Load()+uint64(len(batches)) == s.receivedCount.Load() {
+		if isDone, err := s.store.TryCommit(s.lane, batches); isDone {
+			s.completeBatches(ctx, err, buffers...)
+			return
+		}
+	}
+	for index, buffer := range buffers {
+		if err := s.store.Append(ctx, s.lane, batches[index], func(err error) { s.completeBatches(ctx, err, buffer) }); err != nil {
+			return
 		}
 	}
 }
@@ -99,7 +123,10 @@ func (s *appendSession) readBatch() ([]byte, error) {
 	}
 }
 
-func (s *appendSession) completeBatch(ctx context.Context, err error) {
+func (s *appendSession) completeBatches(ctx context.Context, err error, buffers ...*[]byte) {
+	for _, buffer := range buffers {
+		bufferPools[s.lane].Put(buffer)
+	}
 	if err != nil {
 		s.abort(err)
 	}
@@ -108,7 +135,7 @@ func (s *appendSession) completeBatch(ctx context.Context, err error) {
 		return
 	}
 	// Waking sendAcks pays only if it can combine the acknowledgements of several batches.
-	if s.syncedCount.Add(1) == s.receivedCount.Load() && s.trySendAck() {
+	if s.syncedCount.Add(uint64(len(buffers))) == s.receivedCount.Load() && s.trySendAck() {
 		return
 	}
 	select {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,9 @@ const (
 	// A group commit stops growing at a limit between these sizes.
 	minGroupLimit = 128 << 10
 	maxGroupLimit = 4 << 20
+	// backlogSize is that of a writer's full batch. More will follow it, so it is
+	// better queued, and they are received during its sync.
+	backlogSize = 256 << 10
 	// targetGroupDuration is how long a large group may occupy the disk, and so
 	// how long a keystroke can wait behind an upload.
 	targetGroupDuration = time.Millisecond
@@ -40,9 +44,15 @@ type appender struct {
 	sealRequests chan *storedSegment
 	failure      atomic.Pointer[writeFailure]
 
-	// The goroutine of run owns the rest.
+	// expiry fires when the active segment reaches its age limit.
+	expiry *time.Timer
+
+	// mutex is held during a commit, and guards the rest.
+	mutex      sync.Mutex
+	isClosed   bool
 	active     *activeSegment
-	group      []request
+	group      []record.Batch
+	callbacks  []func(error)
 	buffer     []byte
 	groupLimit int
 	// syncOverhead is the recent minimum of the duration of a small commit.
@@ -63,11 +73,11 @@ type activeSegment struct {
 	*storedSegment
 	file             File
 	offset, fileSize int64
-	expiry           <-chan time.Time
+	expiryTime       time.Time
 }
 
 func newAppender(store *Store, lane record.Lane) *appender {
-	return &appender{store: store, lane: lane, queue: make(chan request, queueLimit), sealRequests: make(chan *storedSegment), groupLimit: minGroupLimit, syncOverhead: time.Second}
+	return &appender{store: store, lane: lane, queue: make(chan request, queueLimit), sealRequests: make(chan *storedSegment), expiry: time.NewTimer(maxSegmentAge), groupLimit: minGroupLimit, syncOverhead: time.Second}
 }
 
 // Append queues batch, and blocks while the queue is full. Unless it returns an
@@ -82,52 +92,78 @@ func (s *Store) Append(ctx context.Context, lane record.Lane, batch record.Batch
 	}
 }
 
+// TryCommit syncs batches as one group in the caller's goroutine, which saves a
+// thread wakeup. It reports false, and does nothing, if the lane is busy or the
+// batches are large.
+func (s *Store) TryCommit(lane record.Lane, batches []record.Batch) (isDone bool, _ error) {
+	a := s.appenders[lane]
+	if len(a.queue) > 0 || !a.mutex.TryLock() {
+		return false, nil
+	}
+	defer a.mutex.Unlock()
+	size := 0
+	for _, batch := range batches {
+		size += len(batch)
+	}
+	if a.isClosed || size >= backlogSize || size > a.groupLimit && len(batches) > 1 {
+		return false, nil
+	}
+	return true, a.commitGroup(batches)
+}
+
 func (a *appender) run(ctx context.Context) {
-	defer a.sealSegment()
-	for {
-		var expiry <-chan time.Time
-		if a.active != nil {
-			expiry = a.active.expiry
-		}
+	for ctx.Err() == nil {
+		var first request
+		var requested *storedSegment
 		select {
 		case <-ctx.Done():
-			return
-		case <-expiry:
+		case <-a.expiry.C:
+		case requested = <-a.sealRequests:
+		case first = <-a.queue:
+		}
+		a.mutex.Lock()
+		if a.active != nil && (a.active.storedSegment == requested || !time.Now().Before(a.active.expiryTime)) {
 			a.sealSegment()
-		case stored := <-a.sealRequests:
-			if a.active != nil && a.active.storedSegment == stored {
-				a.sealSegment()
-			}
-		case first := <-a.queue:
+		}
+		if first.done != nil {
 			a.drainQueue(ctx, first)
 		}
+		a.mutex.Unlock()
 	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.isClosed = true
+	a.sealSegment()
 }
 
 // drainQueue commits first and the requests behind it, in groups that are
 // within the limit or hold one batch.
 func (a *appender) drainQueue(ctx context.Context, first request) {
-	a.group = append(a.group, first)
+	a.addToGroup(first)
 	for size := len(first.batch); len(a.queue) > 0 && ctx.Err() == nil; {
 		next := <-a.queue
 		if size += len(next.batch); size > a.groupLimit {
 			a.completeGroup()
 			size = len(next.batch)
 		}
-		a.group = append(a.group, next)
+		a.addToGroup(next)
 	}
 	a.completeGroup()
 }
 
-func (a *appender) completeGroup() {
-	err := a.commitGroup(a.group)
-	for _, committed := range a.group {
-		committed.done(err)
-	}
-	a.group = slices.Delete(a.group, 0, len(a.group))
+func (a *appender) addToGroup(queued request) {
+	a.group, a.callbacks = append(a.group, queued.batch), append(a.callbacks, queued.done)
 }
 
-func (a *appender) commitGroup(group []request) error {
+func (a *appender) completeGroup() {
+	err := a.commitGroup(a.group)
+	for _, done := range a.callbacks {
+		done(err)
+	}
+	a.group, a.callbacks = slices.Delete(a.group, 0, len(a.group)), slices.Delete(a.callbacks, 0, len(a.callbacks))
+}
+
+func (a *appender) commitGroup(group []record.Batch) error {
 	if err := a.store.CheckWritable(a.lane); err != nil {
 		return err
 	}
@@ -147,7 +183,7 @@ func (a *appender) commitGroup(group []request) error {
 }
 
 // writeGroup writes and syncs group, and returns the offset of its first frame.
-func (a *appender) writeGroup(group []request) (int64, error) {
+func (a *appender) writeGroup(group []record.Batch) (int64, error) {
 	a.buffer = a.buffer[:0]
 	if a.active == nil {
 		if err := a.createSegment(); err != nil {
@@ -157,8 +193,8 @@ func (a *appender) writeGroup(group []request) (int64, error) {
 		a.buffer = a.active.id.AppendDescription(a.buffer, description, time.Now())
 	}
 	active, start, startTime := a.active, a.active.offset, time.Now()
-	for _, queued := range group {
-		a.buffer = active.id.AppendBatch(a.buffer, queued.batch, startTime)
+	for _, batch := range group {
+		a.buffer = active.id.AppendBatch(a.buffer, batch, startTime)
 	}
 	size := len(a.buffer)
 	syncOffset := start + int64(size)
@@ -198,7 +234,7 @@ func (a *appender) adjustGroupLimit(size int, duration time.Duration) {
 }
 
 // publishGroup makes a synced group visible to queries and to repair.
-func (a *appender) publishGroup(group []request, start int64) error {
+func (a *appender) publishGroup(group []record.Batch, start int64) error {
 	s := a.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -206,9 +242,9 @@ func (a *appender) publishGroup(group []request, start int64) error {
 		return ErrRetiring
 	}
 	for _, synced := range group {
-		a.active.index.Add(synced.batch, start, a.active.offset)
-		s.inventory.Add(synced.batch.ID())
-		s.added.Add(synced.batch.ID())
+		a.active.index.Add(synced, start, a.active.offset)
+		s.inventory.Add(synced.ID())
+		s.added.Add(synced.ID())
 	}
 	a.active.index.EndTime = time.Now()
 	s.resizeSegmentLocked(a.active.storedSegment, a.active.offset)
@@ -228,7 +264,9 @@ func (a *appender) createSegment() error {
 	if err := s.options.Volume.Sync("."); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	a.active = &activeSegment{storedSegment: stored, file: file, expiry: time.After(cmp.Or(s.options.SealInterval, maxSegmentAge))}
+	maxAge := cmp.Or(s.options.SealInterval, maxSegmentAge)
+	a.active = &activeSegment{storedSegment: stored, file: file, expiryTime: time.Now().Add(maxAge)}
+	a.expiry.Reset(maxAge)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.segments = append(s.segments, stored)

@@ -126,6 +126,10 @@ func (c *Conn) ReadFrame() (Kind, []byte, error) {
 // the body of the last frame.
 func (c *Conn) SetReadBuffer(buffer []byte) { c.readBuffer = buffer }
 
+// SetReadHook is netio.SetReadHook. The hook runs inside ReadFrame, once all
+// complete frames have been returned.
+func (c *Conn) SetReadHook(hook func()) bool { return netio.SetReadHook(c.socket, hook) }
+
 // ReadBody is ReadFrame for a frame that must have the expected kind.
 func (c *Conn) ReadBody(expected Kind) ([]byte, error) {
 	kind, body, err := c.ReadFrame()
