@@ -43,6 +43,8 @@ type channel struct {
 	replyLane int
 	// isDeferring applies to the next messages. It is never set without mayDefer.
 	mayDefer, isDeferring bool
+	// spacesUploads applies uploadSpacing. hasSpacedFrame is set if the last frame may still wait for it.
+	spacesUploads, hasSpacedFrame bool
 	// isClaiming is set from a claim until its confirmation.
 	isClaiming bool
 
@@ -215,6 +217,11 @@ func (c *channel) sendLocked(frame sentFrame, isDeferred bool) {
 	built := c.appendLocked(frame)
 	built.isDeferred = isDeferred
 	c.getPathLocked().sendFrame(built)
+	// The peer cannot read this frame before its predecessor.
+	if c.hasSpacedFrame {
+		c.hasSpacedFrame = false
+		c.getPathLocked().lanes[bulkLane].wakeSender()
+	}
 }
 
 func (c *channel) sendMessageLocked(message protocol.Message) {
@@ -226,15 +233,24 @@ func (c *channel) sendMessageLocked(message protocol.Message) {
 		frame.Payload = protocol.AppendMessage(slices.Grow((*frame.pooled)[:0], size), message)
 		*frame.pooled = frame.Payload
 	}
-	if !c.control.isServer || !c.mayDefer || c.isDeferring || message.Has(protocol.End) {
+	switch {
+	case c.spacesUploads && len(frame.Payload) >= minBulkSize && !message.Has(protocol.Submit):
+		c.hasSpacedFrame = true
+		c.queueLocked(frame).flushSpaced(uploadSpacing)
+	case c.control.isServer && c.mayDefer && !c.isDeferring && !message.Has(protocol.End):
+		// A replay that is behind needs the whole reply, which then takes one packet.
+		c.queueLocked(frame).flushWithin(partialReplyDelay)
+	default:
 		c.sendLocked(frame, c.isDeferring)
-		return
 	}
-	// A replay that is behind needs the whole reply, which then takes one packet.
+}
+
+// queueLocked returns the lane that the caller must flush.
+func (c *channel) queueLocked(frame sentFrame) *lane {
 	built := c.appendLocked(frame)
 	used := &c.getPathLocked().lanes[built.laneIndex]
 	used.queueFrame(built)
-	used.flushWithin(partialReplyDelay)
+	return used
 }
 
 func (c *channel) waitForWindowLocked() error {

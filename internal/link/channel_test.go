@@ -163,6 +163,36 @@ func TestAShortcutReachesOnlyItsOwnLegs(t *testing.T) {
 	}
 }
 
+func TestUploadsToEmulatorsShareFlushes(t *testing.T) {
+	upload := protocol.Message{Data: make([]byte, minBulkSize)}
+	longCommand, command := protocol.Message{Flags: protocol.Submit, Data: upload.Data}, protocol.Message{Flags: protocol.Submit}
+	emulator := OpenRequest{Replaceable: true}
+	for name, c := range map[string]struct {
+		request       OpenRequest
+		idleTime      time.Duration
+		inputs        []protocol.Message
+		expectedDelay time.Duration
+	}{
+		"busy lane":               {emulator, time.Millisecond, []protocol.Message{upload}, uploadSpacing - time.Millisecond},
+		"idle lane":               {emulator, uploadSpacing, []protocol.Message{upload}, 0},
+		"long command":            {emulator, 0, []protocol.Message{longCommand}, 0},
+		"command after an upload": {emulator, 0, []protocol.Message{upload, command}, 0},
+		"full machine":            {OpenRequest{}, 0, []protocol.Message{upload}, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			leg := newUnconnectedLeg(t, c.request, nil, 0)
+			leg.getLane(bulkLane).stopFlushTimer()
+			time.Sleep(c.idleTime)
+			startTime := time.Now()
+			testenv.RequireNoError(t, leg.Write(c.inputs...))
+			<-leg.getLane(bulkLane).wakeup
+			if delay := time.Since(startTime); delay != c.expectedDelay {
+				t.Errorf("%s: flushed after %s, expected %s", name, delay, c.expectedDelay)
+			}
+		})
+	}
+}
+
 func TestOnlyFramesThatNobodyAwaitsAreDeferred(t *testing.T) {
 	command, upload := protocol.Message{Flags: protocol.Submit}, protocol.Message{Data: make([]byte, minBulkSize)}
 	follower, voter := OpenRequest{Speculative: true}, OpenRequest{Speculative: true, Replaceable: true}

@@ -25,6 +25,9 @@ const (
 	deferralDelay = 15 * time.Millisecond
 	// partialReplyDelay replaces it for the start of a reply that a replay waits for.
 	partialReplyDelay = 3 * time.Millisecond
+	// uploadSpacing is the least time between two flushes for uploads to emulators.
+	// The reply to such a frame also waits for the log's bulk lane, whose spacing is longer.
+	uploadSpacing = 3 * time.Millisecond
 	// cleanupDelay replaces it for frames that only free resources.
 	cleanupDelay = 50 * time.Millisecond
 )
@@ -38,7 +41,8 @@ type lane struct {
 	timerMutex sync.Mutex
 	flushTimer *time.Timer
 	// flushTime is zero unless flushTimer is set.
-	flushTime time.Time
+	flushTime     time.Time
+	lastFlushTime time.Time
 }
 
 // queueFrame adds frame to the next flush. It does not block, and it drops the
@@ -84,10 +88,23 @@ func (l *lane) flushWithin(delay time.Duration) {
 	}
 }
 
+// flushSpaced flushes at once, unless the last flush was less than spacing ago.
+func (l *lane) flushSpaced(spacing time.Duration) {
+	l.timerMutex.Lock()
+	delay := spacing - time.Since(l.lastFlushTime)
+	l.timerMutex.Unlock()
+	if delay > 0 {
+		l.flushWithin(delay)
+	} else {
+		l.wakeSender()
+	}
+}
+
 // stopFlushTimer must be followed by a flush.
 func (l *lane) stopFlushTimer() {
 	l.timerMutex.Lock()
 	defer l.timerMutex.Unlock()
+	l.lastFlushTime = time.Now()
 	if !l.flushTime.IsZero() {
 		l.flushTimer.Stop()
 		l.flushTime = time.Time{}

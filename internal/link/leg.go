@@ -81,6 +81,7 @@ func (c *Client) newLeg(request OpenRequest) *Leg {
 	leg := &Leg{client: c, terms: newLeaseTerms(request)}
 	leg.initialize(c.Control, request.channelID, request.Epoch)
 	leg.confirmedFlags, leg.mayDefer = leg.terms.flags, request.isDeferrable()
+	leg.spacesUploads = request.Replaceable && !request.JoinsVisit
 	return leg
 }
 
