@@ -25,10 +25,13 @@ const (
 	// Batches that are not full are also spaced by flushSpacing on average, with
 	// bursts of pipelineDepth.
 	flushSpacing = time.Millisecond
+	// sharedFlushSpacing replaces it after a batch of several sessions. Only a busy
+	// proxy is spaced by it, and a lone client in lockstep gains nothing from waiting.
+	sharedFlushSpacing = 2 * time.Millisecond
 	// bulkFlushSpacing replaces it on the bulk lane. Uploads are pipelined, so
 	// they trade this delay for fewer syncs.
 	bulkFlushSpacing = 4 * time.Millisecond
-	// maxSpacingFactor limits how far latency raises either spacing.
+	// maxSpacingFactor limits how far latency raises flushSpacing and bulkFlushSpacing.
 	maxSpacingFactor = 4
 	// maxLatencySample keeps one pause from dominating Statistics.SquaredLatencySum.
 	maxLatencySample = 50 * time.Millisecond
@@ -190,6 +193,9 @@ func (l *lane) takeReadyBatch(now time.Time) (ready *batch, deadline time.Time) 
 		}
 	}
 	spacing := computeSpacing(l.id, l.tracker.GetTypicalLatency())
+	if len(oldest.streams) > 1 {
+		spacing = max(spacing, sharedFlushSpacing)
+	}
 	l.nextFlushTime = now.Add(min(max(l.nextFlushTime.Sub(now), -pipelineDepth*spacing), 0) + spacing)
 	oldest.submitTime = now
 	oldest.due.Store(true)

@@ -76,6 +76,27 @@ func TestAppendDoesNotAllocate(t *testing.T) {
 	}
 }
 
+func TestOnlySharedBatchesGetTheLongerSpacing(t *testing.T) {
+	for streamCount, expected := range map[int]time.Duration{1: flushSpacing, 2: sharedFlushSpacing} {
+		w, now := newStoppedWriter(), time.Now()
+		for flushCount := 0; ; flushCount++ {
+			for range streamCount {
+				stream := w.OpenStream(record.NewSessionID())
+				stream.AppendWire([]byte("x"))
+				stream.StartFlush()
+			}
+			ready, deadline := w.lanes[record.Interactive].takeReadyBatch(now)
+			if ready != nil {
+				continue
+			}
+			if flushCount != pipelineDepth+1 || deadline.Sub(now) != expected {
+				t.Errorf("%d streams wait %s after %d flushes, expected %s after %d", streamCount, deadline.Sub(now), flushCount, expected, pipelineDepth+1)
+			}
+			break
+		}
+	}
+}
+
 func TestSpacingFollowsLatencyWithinLimits(t *testing.T) {
 	for latency, expected := range map[time.Duration]time.Duration{0: flushSpacing, 4 * flushSpacing: 2 * flushSpacing, time.Minute: maxSpacingFactor * flushSpacing} {
 		if actual := computeSpacing(record.Interactive, latency); actual != expected {
