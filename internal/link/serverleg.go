@@ -7,6 +7,7 @@ import (
 	"io"
 	"sync/atomic"
 
+	"decoysplice/internal/base/stack"
 	"decoysplice/internal/protocol"
 )
 
@@ -103,6 +104,7 @@ func (i *incarnation) openLeg(source *connection, frame laneFrame) {
 		s.legsByName[name] = l
 	}
 	s.workers.Go(func() {
+		stack.Grow()
 		l.cancel(l.serveSession(i, request))
 		l.finish()
 		s.mutex.Lock()

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/base/stack"
 	"decoysplice/internal/decoy/emulator/shell/text"
 	"decoysplice/internal/decoy/emulator/shell/vfs"
 )
@@ -92,6 +93,7 @@ func (s *System) Start(p *Process, main func(*Process) int) *Process {
 	}
 	// The coroutine needs no stop function: Close kills and resumes it.
 	p.resume, _ = iter.Pull(func(yield func(struct{}) bool) {
+		stack.Grow()
 		status := 0
 		defer func() { p.recordExit(status) }()
 		if p.yield = yield; p.IsAlive() {
