@@ -12,6 +12,7 @@ func TestBackgroundJobOutlivesItsConnectionWithoutASlot(t *testing.T) {
 	v := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
 	v.drainFullMachine()
 	pid := v.runOnce("sleep 999 </dev/null &>/dev/null & echo $!")
+	v.waitUntilLogged(`"source":"`+v.source.String()+":", `"end_time"`) // An overlapping connection would not see the job.
 	const listing = "pgrep -a sleep; ps -o user=,ppid=,tty= -p "
 	expected := v.runOnce(listing + pid)
 	expectEqual(t, expected, pid+" sleep 999\nroot           1 ?")

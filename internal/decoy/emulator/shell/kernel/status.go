@@ -30,6 +30,9 @@ func (p *Process) ListProcessStatuses() []ProcessStatus {
 	servers := p.listServers()
 	for index, server := range servers {
 		server.PID, server.StartDelay = p.firstPID-len(servers)+index, p.Binding.StartTime.Sub(p.Binding.BootTime)
+		for p.IsForeignJob(server.PID) {
+			server.PID -= len(servers)
+		}
 		if index > 0 {
 			server.ParentPID = serverPID
 		}
