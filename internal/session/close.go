@@ -55,6 +55,7 @@ func (m *Machine) beginClose(reason string) {
 		return
 	}
 	m.closeReason, m.closeDeadline, m.changed = reason, m.now, true
+	m.debt.observeClose(m.isAnswered())
 	if m.handoff.phase.isHolding() {
 		m.abortHandoff(reason)
 	}

@@ -87,7 +87,7 @@ func (m *Machine) applyLogEntries() {
 		if entry.PayloadSize > 0 {
 			input.Command = strconv.FormatUint(version, 10)
 		}
-		m.speculation.estimatedReplayTime += deltaReplayTime + time.Duration(len(entry.Operations)+entry.PayloadSize)*replayTimePerByte
+		m.debt.total += deltaReplayTime + time.Duration(len(entry.Operations)+entry.PayloadSize)*replayTimePerByte
 		d.quota.isSent = false
 		m.dispatchStateInput(input)
 	}

@@ -9,6 +9,7 @@ type environment struct {
 	options   Options
 	effects   Effects
 	rules     RuleSet
+	forecast  Forecast
 	latency   LatencyModel
 	semantics Semantics
 	pool      PoolStatus
@@ -23,5 +24,5 @@ type environment struct {
 
 func newEnvironment(options Options) *environment {
 	policy := options.Policy
-	return &environment{options: options, effects: options.Effects, rules: policy, latency: policy, semantics: policy, pool: policy, savedHistories: map[uint32]string{}}
+	return &environment{options: options, effects: options.Effects, rules: policy, forecast: policy, latency: policy, semantics: policy, pool: policy, savedHistories: map[uint32]string{}}
 }

@@ -194,6 +194,7 @@ func (m *Machine) inspectOutput(x *exchange, output protocol.Message) {
 	if isUnsupported {
 		phase, timeout = phaseHoldingFailure, m.options.UnsupportedTimeout-x.heldDuration
 	}
+	m.debt.observeTrigger()
 	m.beginHold(phase, trigger, x.command, timeout)
 }
 
@@ -245,6 +246,7 @@ func (m *Machine) deliverOutput(x *exchange, output protocol.Message) {
 	m.appendEntry(protocol.Output, output)
 	m.logHiddenWrite(x, output)
 	if !x.isEcho(output) {
+		m.debt.observeReply(output)
 		m.repliedOffset = m.options.Transcript.Size()
 	}
 	if output.Has(protocol.End) {

@@ -61,7 +61,6 @@ func (m *Machine) beginHold(phase handoffPhase, trigger *rules.Trigger, command 
 	}
 	if h.phase == phaseNone {
 		h.retry = backoff{} // refusals of a speculative follower do not apply
-		m.rules.ObserveEscalation()
 	}
 	if trigger.PrefersWholeVM && !h.prefersWholeVM {
 		h.prefersWholeVM = true
@@ -155,6 +154,7 @@ func (m *Machine) manageTargets() {
 func (m *Machine) advanceTarget(target *leg) {
 	phase := m.handoff.phase
 	m.handoff.claimLeg(target)
+	m.checkRestingState(target)
 	// Once the hold is over, the primary answers the trigger, and the target has
 	// to match that reply too.
 	if isDue := phase.isHolding() || phase == phaseLate && (m.isAnswered() || m.visit.isYielding); !isDue || !m.mayHandOff() {

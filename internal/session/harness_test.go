@@ -14,6 +14,7 @@ import (
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/verify"
+	"decoysplice/internal/session/forecast"
 	"decoysplice/internal/session/transcript"
 )
 
@@ -33,8 +34,9 @@ type harness struct {
 	hasTranslation, overloaded bool
 	sentFlags                  protocol.Flags
 	sentOriginalTime           time.Duration
-	// isBenign is the forecast. Each command replaces it, with true for "benign".
-	isBenign           bool
+	// allowances holds the forecast for some commands. The others permit no lag.
+	allowances         map[string]forecast.Allowance
+	needsReservation   bool
 	ignoresUnsupported bool
 	escalationCount    int
 	roundTrip          time.Duration
@@ -53,7 +55,7 @@ type harness struct {
 // newHarness returns a session whose primary, leg 0, has sent its greeting.
 func newHarness(t *testing.T, options Options) *harness {
 	t.Helper()
-	h := &harness{t: t, isBenign: true, greetingFlags: protocol.Script}
+	h := &harness{t: t, greetingFlags: protocol.Script}
 	options.Effects, options.Policy, options.Visit = h, h, h
 	if options.Transcript == nil {
 		options.Transcript = transcript.New(t.TempDir(), 1<<30)
@@ -159,7 +161,6 @@ func (h *harness) Record(details event.Event) {
 var testTrigger = &rules.Trigger{Rule: "test", HoldTimeout: rules.DefaultHoldTimeout}
 
 func (h *harness) ClassifyCommand(command string) *rules.Trigger {
-	h.isBenign = command == "benign"
 	if command == "trigger" {
 		return testTrigger
 	}
@@ -194,13 +195,22 @@ func (h *harness) JudgeReply(reply []protocol.Message) ([]byte, string) {
 
 func (h *harness) DrawLatency(protocol.Message) time.Duration                    { return testLatency }
 func (h *harness) DrawVoteTimeout() (time.Duration, time.Duration)               { return testVoteTimeout, 0 }
-func (h *harness) IsBenign() bool                                                { return h.isBenign }
 func (h *harness) IsOverloaded() bool                                            { return h.overloaded }
 func (h *harness) DrawLead(protocol.Message) time.Duration                       { return h.lead }
 func (h *harness) ObserveLead(LegID, protocol.Message, time.Duration)            {}
 func (h *harness) ObserveOverrun(protocol.Message, time.Duration, time.Duration) {}
 
-func (h *harness) ObserveEscalation() { h.escalationCount++ }
+func (h *harness) NeedsReservation() bool     { return h.needsReservation }
+func (h *harness) ObserveEscalation()         { h.escalationCount++ }
+func (h *harness) ObserveClose(forecast.Step) {}
+
+func (h *harness) ObserveInput(input protocol.Message, _ forecast.Step) forecast.Allowance {
+	return h.allowances[input.Command]
+}
+
+func (h *harness) IsIndependent(input protocol.Message) bool {
+	return strings.HasPrefix(input.Command, "probe")
+}
 
 func (h *harness) GetHoldExtension(string) time.Duration { return h.holdExtension }
 

@@ -133,7 +133,9 @@ func (m *Machine) classifyInput(head *headInput) {
 		trigger = m.rules.InspectOutput(protocol.Message{Flags: protocol.Unsupported | protocol.Approximate})
 	}
 	head.isClassified, head.isTrigger, head.isRisky = true, trigger != nil, m.isRisky(head.message)
+	m.debt.observeInput(head.message, m.isAnswered(), m.inputs.hasRequests[head.message.Channel] || isFileAccess(head.message))
 	if trigger != nil {
+		m.debt.observeTrigger()
 		m.beginHold(phaseHoldingTrigger, trigger, head.message.Command, 0)
 	}
 }
@@ -218,7 +220,9 @@ func (m *Machine) dispatchInput(head *headInput) {
 	}
 	m.addReplayTime(input, latency)
 	m.voters.bulkSize += len(input.Data)
-	m.voters.followJobs(input)
+	if m.voters.followJobs(input); m.now < m.voters.jobEndTime || input.Has(protocol.Submit) && input.Has(protocol.Continue) && input.Has(protocol.Stream) {
+		m.debt.phase = debtUnknown
+	}
 	if x != nil {
 		x.isFlushed = input.Has(protocol.Flush)
 	}

@@ -29,6 +29,7 @@ type leg struct {
 	// ended is set when the decoy has closed. Its queued output is still valid.
 	ended                  bool
 	hasInput, hasHalfClose bool
+	allowsParallelReplay   bool
 	// successorEpoch is the epoch of the commit that replaced a former primary.
 	successorEpoch uint32
 	// verifier is nil for a first primary, which has nothing to translate.
@@ -144,7 +145,7 @@ func (m *Machine) openPrimary() {
 func (m *Machine) openFollower(role legRole) {
 	l := &leg{role: role, tier: m.tier, verifier: m.semantics.NewVerifier(), replay: replayState{progressTime: m.now, entryTime: m.now}}
 	if role == roleReserved || role == roleTarget {
-		l.tier = protocol.Full
+		l.tier, l.allowsParallelReplay = protocol.Full, !m.needsLockstep && !m.hasDiverged() && !m.visit.isStale
 		if m.handoff.phase == phaseNone {
 			l.lease = leaseSpeculative
 		}

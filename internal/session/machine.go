@@ -38,6 +38,8 @@ type Machine struct {
 	epoch, durableEpoch uint32
 	// pinCause says why the session can have no follower. It is empty otherwise.
 	pinCause string
+	// needsLockstep is set once a replay that overlapped its commands has met a difference.
+	needsLockstep bool
 	// repliedOffset is the transcript's size after the last output other than echo.
 	repliedOffset int64
 
@@ -49,6 +51,7 @@ type Machine struct {
 
 	handoff     handoffState
 	speculation speculationState
+	debt        debtState
 	voters      voterState
 	failover    failoverState
 	visit       visitState
@@ -74,6 +77,7 @@ func newMachine(options Options) *Machine {
 	return &Machine{
 		environment: shared, tier: protocol.Cheap,
 		inputs: inputQueue{environment: shared}, handoff: handoffState{environment: shared}, voters: voterState{environment: shared}, refusals: refusalState{environment: shared},
+		debt: debtState{environment: shared},
 	}
 }
 
@@ -102,6 +106,9 @@ func (m *Machine) Advance(now time.Duration) time.Duration {
 		m.changed, m.deadline = false, Never
 		m.observeEmulation()
 		m.advanceLog()
+		if m.tier == protocol.Cheap {
+			m.debt.advanceDue(m.inputs.activityTime, m.isAnswered())
+		}
 		// Followers verify a reply after HandleDelivered, or their number would
 		// show in its latency.
 		hasReplied := m.undeliveredSize > undeliveredSize
@@ -251,7 +258,7 @@ func (m *Machine) appendEntry(direction protocol.Direction, message protocol.Mes
 		Direction: direction,
 		Isolated:  len(m.exchanges) == 1,
 		Time:      entryTime,
-		Debt:      m.speculation.estimatedReplayTime,
+		Debt:      m.debt.total,
 		Message:   message,
 	})
 	if err != nil {

@@ -6,17 +6,19 @@ import (
 	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/verify"
+	"decoysplice/internal/session/forecast"
 )
 
 // Policy answers the questions of a Machine.
 type Policy interface {
 	RuleSet
+	Forecast
 	LatencyModel
 	Semantics
 	PoolStatus
 }
 
-// RuleSet applies the operator's rules to one session, and forecasts its escalation.
+// RuleSet applies the operator's rules to one session.
 type RuleSet interface {
 	// ClassifyCommand returns the trigger that command matches, or nil. It is
 	// called once for each command.
@@ -32,11 +34,15 @@ type RuleSet interface {
 	// DrawVoteTimeout returns the time after which a vote falls back to the
 	// primary, and draws a further delay for the release of that reply.
 	DrawVoteTimeout() (timeout, fallbackDelay time.Duration)
-	// IsBenign reports whether the commands that ClassifyCommand has been given
-	// make an escalation unlikely.
-	IsBenign() bool
-	// ObserveEscalation reports the session's first escalation to that forecast.
+}
+
+// Forecast predicts the escalation of one session. Package forecast describes its methods.
+type Forecast interface {
+	NeedsReservation() bool
+	// ObserveInput completes step with the class of input and the cost of a slot.
+	ObserveInput(input protocol.Message, step forecast.Step) forecast.Allowance
 	ObserveEscalation()
+	ObserveClose(step forecast.Step)
 }
 
 // LatencyModel draws the latencies of full machines.
@@ -57,6 +63,8 @@ type Semantics interface {
 	// IsReadOnly reports whether input is known to change nothing that another
 	// connection can read, whatever the state of the machine.
 	IsReadOnly(input protocol.Message) bool
+	// IsIndependent reports whether input is a read-only command with a channel of its own, which does not look at other processes.
+	IsIndependent(input protocol.Message) bool
 	// ListPaths returns the files that input names, with "/" for any that it computes.
 	ListPaths(input protocol.Message) []string
 	// BuildSubstitutes returns, for each of refused, an input with which a full machine

@@ -29,7 +29,7 @@ type replayState struct {
 	// awaited lists the replies that must be verified before the next entry is
 	// replayed, unless canPipeline permits it. This keeps the replay in lockstep.
 	awaited []awaitedReply
-	// replayedTime is the part of the session's estimatedReplayTime that lies before offset.
+	// replayedTime is the part of the session's total debt that lies before offset.
 	replayedTime time.Duration
 	// progressTime is when the follower last took an entry or produced output.
 	progressTime time.Duration
@@ -49,6 +49,7 @@ type replayState struct {
 	// isFlushed is set if the last replayed input has protocol.Flush.
 	isFlushed bool
 	transfer  transferState
+	parallel  parallelState
 }
 
 type awaitedReply struct {
@@ -57,6 +58,9 @@ type awaitedReply struct {
 	// isOvertaken is set once a later command has been sent.
 	isImmediate, isOvertaken bool
 	isTruncated, hasSleep    bool
+	isIndependent            bool
+	// closingInputs follow the reply of an independent command. Before it, they would end its program.
+	closingInputs []protocol.Message
 }
 
 func (r *replayState) isAwaiting() bool { return len(r.awaited) > 0 }
@@ -87,7 +91,7 @@ func (m *Machine) replayTranscript(l *leg) {
 		if !l.isFollower() {
 			return
 		}
-		if l.replay.offset == m.options.Transcript.Size() || l.replay.isAwaiting() && !l.replay.transfer.isActive && !m.canOvertake(l) {
+		if l.replay.offset == m.options.Transcript.Size() || l.replay.isAwaiting() && !l.replay.transfer.isActive && !m.canOvertake(l) && !l.replay.awaitsOnlyIndependent() {
 			break
 		}
 		entry, nextOffset, err := m.options.Transcript.Read(l.replay.offset)
@@ -136,11 +140,16 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 		if message.Has(protocol.End) || c.expected.size > typedComparisonLimit {
 			l.replay.awaited = append(l.replay.awaited, awaitedReply{
 				channel: c, deliveryTime: entry.Time, isImmediate: message.Has(protocol.Immediate), isTruncated: isTruncated, hasSleep: hasSleep,
+				isIndependent: l.replay.parallel.isRunning,
 			})
+			l.replay.parallel.isRunning = false
 		}
 		return true
 	}
 	if message.Has(protocol.Script) && !l.hasGreeted || l.isVoter() && m.isResting(l) && !message.IsExpectedDelta() {
+		return false
+	}
+	if l.lease == leaseSpeculative && !message.IsExpectedDelta() && !m.debt.isDue(entry.Debt) {
 		return false
 	}
 	if message.IsStateMessage() {
@@ -149,6 +158,10 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 	if !m.mayReplay(l, message) {
 		m.releaseFollower(l)
 		return false
+	}
+	if reply := l.findClosing(message); reply != nil {
+		reply.closingInputs = append(reply.closingInputs, message)
+		return true
 	}
 	isReached := l.waitForProgress(entry, m.hasDiverged())
 	if !isReached {
@@ -188,7 +201,10 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 	}
 	l.replay.transfer.isActive, l.replay.inputTime, l.replay.primaryLatency = isFileAccess(message), entry.Time, 0
 	for index := range l.replay.awaited {
-		l.replay.awaited[index].isOvertaken = l.replay.awaited[index].isOvertaken || !isFileAccess(message)
+		l.replay.awaited[index].isOvertaken = l.replay.awaited[index].isOvertaken || !isFileAccess(message) && (l.tier == protocol.Cheap || isTimed(message))
+	}
+	if p := &l.replay.parallel; l.isIndependent(entry) {
+		p.isRunning, p.channel, p.hasOverlapped = true, message.Channel, p.hasOverlapped || l.replay.isAwaiting()
 	}
 	m.sendInput(l, message, entry.Isolated && !l.replay.isAwaiting())
 	return true
@@ -207,9 +223,12 @@ func (m *Machine) verifyReplies(l *leg) *verify.Divergence {
 			return divergence
 		}
 		if oldest.isOvertaken && l.verifier.HasTranslation() {
-			m.voters.needsLockstep = true // the later commands went out untranslated
+			m.needsLockstep = true // the later commands went out untranslated
 			m.releaseFollower(l)
 			return nil
+		}
+		for _, input := range oldest.closingInputs {
+			l.sendMessage(input)
 		}
 		l.replay.awaited = slices.Delete(l.replay.awaited, 0, 1)
 		if l.tier == protocol.Full && l.replay.offset > m.speculation.executedEnd {
@@ -346,7 +365,9 @@ func (m *Machine) dropFollower(l *leg, details event.Divergence, reply []protoco
 	details.Decoy = l.decoy
 	m.effects.Record(details)
 	m.releaseFollower(l)
-	if l.tier != m.tier {
+	if l.replay.parallel.hasOverlapped {
+		m.needsLockstep = true
+	} else if l.tier != m.tier {
 		m.handoff.divergedDecoys = append(m.handoff.divergedDecoys, l.decoy)
 		m.handoff.lastDivergence = details
 	} else if _, rule := m.rules.JudgeReply(reply); rule == "" {

@@ -10,15 +10,6 @@ import (
 )
 
 const (
-	// replayTimePerByte estimates the replay of uploads, at 100 MB/s.
-	replayTimePerByte = 10 * time.Nanosecond
-	// minimumReplayTime applies to exchanges whose latency is not known.
-	minimumReplayTime = 500 * time.Microsecond
-	// benignDebt is the debt up to which a benign session is not replayed.
-	benignDebt = 20 * time.Millisecond
-	// overloadDebt applies to every session under overload. A longer replay
-	// could not finish within a hold.
-	overloadDebt = 250 * time.Millisecond
 	// reservationTimeout is the idle time after which a reserved follower is released.
 	reservationTimeout = 2 * time.Second
 	// throttleDebt is how far a follower may be behind before its session is slowed.
@@ -31,15 +22,11 @@ const (
 	slowLineTimeout = 500 * time.Millisecond
 )
 
-// speculationState decides how far a full follower runs ahead of an escalation.
+// speculationState is what a full follower may be sent ahead of an escalation.
 type speculationState struct {
-	// estimatedReplayTime is the replay debt: the time that a new target would take to catch up.
-	estimatedReplayTime time.Duration
 	// throttleTime is the latest time until which the next input may wait for
 	// the follower.
 	throttleTime, batchThrottleTime, slowThrottleTime time.Duration
-	// isBenign is the forecast for the last input, if that was a command.
-	isBenign bool
 	// isTransferring is set if the last input was a file access, or the data of a running command.
 	isTransferring bool
 	// isFileOpen is set if it was a file access.
@@ -54,7 +41,7 @@ type speculationState struct {
 // reserveFollower opens a full follower before the first input, so that a
 // trigger on the first command need not wait for one.
 func (m *Machine) reserveFollower() {
-	if m.options.Reservation && m.tier == protocol.Cheap && !m.visit.status.HasHiddenWrites && !m.rules.IsBenign() && !m.pool.IsOverloaded() {
+	if m.options.Reservation && m.tier == protocol.Cheap && !m.visit.status.HasHiddenWrites && m.forecast.NeedsReservation() && !m.pool.IsOverloaded() {
 		m.openFollower(roleReserved)
 	}
 }
@@ -77,31 +64,14 @@ func (m *Machine) advanceReservation() {
 
 // needsReplay reports whether a full machine must follow the session from now on.
 func (m *Machine) needsReplay() bool {
-	switch debt := m.speculation.estimatedReplayTime; {
-	case m.handoff.phase.isPending():
-		return true
-	case m.visit.status.HasHiddenWrites, debt < m.options.FollowerDebt, debt < benignDebt && m.speculation.isBenign:
-		return false
-	default:
-		return debt >= overloadDebt || !m.pool.IsOverloaded()
-	}
+	return m.handoff.phase.isPending() || m.debt.due > 0 && !m.visit.status.HasHiddenWrites
 }
 
 // addReplayTime accounts for input, whose reply takes latency on a full machine.
 func (m *Machine) addReplayTime(input protocol.Message, latency time.Duration) {
 	s := &m.speculation
-	cost := time.Duration(len(input.Data)) * replayTimePerByte
-	// Keystrokes and file transfers are replayed without waiting for each reply.
-	if isTimed(input) && !isKeystroke(input) && !input.Has(protocol.Opaque) {
-		// A latency includes the network only once it has been observed through this proxy.
-		cost += max(latency, m.pool.GetRoundTrip()+minimumReplayTime)
-	}
-	if cost > 0 {
-		s.isBenign = input.Has(protocol.Submit) && m.rules.IsBenign()
-	}
 	s.isTransferring = isFileAccess(input) || !isTimed(input) && len(input.Data) > 0 && len(m.exchanges) > 0
-	s.estimatedReplayTime += cost
-	s.throttleTime = max(s.throttleTime, m.now+throttleFactor*cost)
+	s.throttleTime = max(s.throttleTime, m.now+throttleFactor*m.debt.addInput(input, latency))
 }
 
 // getThrottleTime returns the time until which input waits for a target that has
@@ -122,7 +92,7 @@ func (m *Machine) getThrottleTime(input protocol.Message) time.Duration {
 		slowTime = min(s.slowThrottleTime, target.getBatchDeadline())
 	}
 	switch {
-	case s.estimatedReplayTime-target.replay.replayedTime <= throttleDebt: // That debt omits the batch which the target is running.
+	case m.debt.due-target.replay.replayedTime <= throttleDebt: // That debt omits the batch which the target is running.
 		return slowTime
 	case target.isSuspect():
 		return s.throttleTime

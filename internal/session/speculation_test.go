@@ -6,13 +6,18 @@ import (
 	"time"
 
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/session/forecast"
 	"decoysplice/internal/session/transcript"
 )
+
+const benignDebt = 20 * time.Millisecond
+
+var benignAllowances = map[string]forecast.Allowance{"benign": {Debt: benignDebt - 2*testLatency - triggerSlack + time.Millisecond, IdleTimeout: forecast.NoTimeout}}
 
 // newReservingHarness returns a session with primary 0 and reserved follower 1.
 func newReservingHarness(t *testing.T) *harness {
 	t.Helper()
-	h := &harness{t: t, greetingFlags: protocol.Script}
+	h := &harness{t: t, greetingFlags: protocol.Script, needsReservation: true, allowances: benignAllowances}
 	h.machine = New(Options{Effects: h, Policy: h, Transcript: transcript.New(t.TempDir(), 1<<20), Reservation: true, FollowerDebt: testLatency})
 	h.expectEffects("open 0 cheap", "open 1 full")
 	h.openLeg(0)
@@ -112,6 +117,7 @@ func TestReservationOnSuspectHostEnds(t *testing.T) {
 
 func TestBenignSessionGetsFollowerAtBenignDebt(t *testing.T) {
 	h := newHarness(t, Options{FollowerDebt: testLatency})
+	h.allowances = benignAllowances
 	for range benignDebt/testLatency - 1 {
 		h.runExchange("benign", "a")
 	}

@@ -3,6 +3,7 @@ package session
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
@@ -14,6 +15,9 @@ import (
 
 // verdictLimit bounds the logged text of a verdict.
 const verdictLimit = 4 << 10
+
+// restingCheckDelay is the think time after which a check costs a few percent of a core at most.
+const restingCheckDelay = 60 * time.Millisecond
 
 // checkState tracks the protocol.NewStateCheck inputs of a follower.
 type checkState struct {
@@ -133,6 +137,17 @@ func (m *Machine) checkFinalState(l *leg) {
 		m.sendStateCheck(l)
 	}
 	l.confirmDeltas()
+}
+
+// checkRestingState takes the check off a trigger's path, if the session has left l the time for it.
+func (m *Machine) checkRestingState(l *leg) {
+	if l.lease != leaseSpeculative || !l.check.isDue || m.debt.phase != debtIdle || !l.isCaughtUp() || m.isBusy(true) {
+		return
+	}
+	checkTime := m.debt.replyTime + restingCheckDelay
+	if m.scheduleWakeup(checkTime); m.now >= checkTime {
+		m.sendStateCheck(l)
+	}
 }
 
 // sendStateCheck does nothing after a handoff, since no delta describes the writes of a full machine.

@@ -44,13 +44,13 @@ func (m *Machine) canPipeline(l *leg, entry transcript.Entry) bool {
 	}
 	continuesTransfer := r.transfer.isActive && entry.Message.Channel == newest.number && (entry.Direction == protocol.Output || isFileAccess(entry.Message))
 	// Keys join whichever exchange is open, so they must follow the prompt that precedes them.
-	return continuesTransfer || !entry.Message.Has(protocol.Interactive) && m.canOvertake(l)
+	return continuesTransfer || l.canRunInParallel(entry) || !entry.Message.Has(protocol.Interactive) && m.canOvertake(l)
 }
 
 // canOvertake reports whether l is an emulator that will have finished the
 // awaited replies before it takes the next input, and needs no translation.
 func (m *Machine) canOvertake(l *leg) bool {
-	if l.tier != protocol.Cheap || !l.isSynchronous || m.voters.needsLockstep || l.verifier.HasTranslation() {
+	if l.tier != protocol.Cheap || !l.isSynchronous || m.needsLockstep || l.verifier.HasTranslation() {
 		return false
 	}
 	expectedSize := 0

@@ -41,8 +41,6 @@ type voterState struct {
 	backlogTime time.Duration
 	// jobEndTime is when the last background job ends. It is 0 if there has been none.
 	jobEndTime time.Duration
-	// needsLockstep is set once a pipelined replay has met an identifier that differs.
-	needsLockstep bool
 	// bulkSize counts the input bytes since the last risky input.
 	bulkSize                int
 	openBudget, openedCount int

@@ -58,16 +58,19 @@ type client struct {
 
 func newAttacker(w *world) *attacker {
 	host := &node{}
-	a := &attacker{world: w, inputs: w.newLink(host), outputs: w.newLink(host), closesEarly: w.drawBool(0.2)}
+	a := &attacker{world: w, inputs: w.newLink(host), outputs: w.newLink(host), closesEarly: !w.isSurvey && w.drawBool(0.2)}
 	first := &client{attacker: a, pipelined: w.drawBool(0.3), transfersFiles: w.drawBool(0.3), unansweredCount: 1} // the greeting
 	a.clients, a.channelClients = []*client{first}, []*client{first}
-	for range w.IntN(4) {
+	if w.isSurvey {
+		a.clients = append(a.clients, &client{attacker: a, mode: modeExec, unsentCount: 1 + w.IntN(20)})
+	}
+	for count := w.IntN(4); count > 0 && !w.isSurvey; count-- {
 		a.clients = append(a.clients, &client{
 			attacker: a, mode: drawElement(w.scheduler, modeExec, modeTerminal, modePipe),
 			pipelined: w.drawBool(0.3), unsentCount: 1 + w.IntN(5),
 		})
 	}
-	if len(a.clients) == 1 || w.drawBool(0.2) {
+	if len(a.clients) == 1 || !w.isSurvey && w.drawBool(0.2) {
 		first.unsentCount = 1 + w.IntN(10)
 	}
 	for _, c := range a.clients {
@@ -117,6 +120,9 @@ func (a *attacker) handleOutput(output protocol.Message) {
 	if c.mode == modePipe {
 		isAnswer = bytes.IndexByte(output.Data, replyTerminator) >= 0
 	}
+	if isAnswer && a.isSurvey && c.mode == modeExec {
+		c.sendInput(shell.KindClose, protocol.Continue, nil, "")
+	}
 	if isAnswer {
 		if c.unansweredCount--; c.unansweredCount == 0 && !c.pipelined {
 			a.scheduleAfter(a.drawThinkTime(), c.sendNextCommand)
@@ -160,6 +166,8 @@ func (c *client) startClient() {
 
 func (c *client) drawProgram() string {
 	switch {
+	case c.isSurvey && c.mode == modeExec && c.drawBool(0.7):
+		return programProbe
 	case c.drawBool(0.1):
 		return drawElement(c.scheduler, programTrigger, programTrigger, programUnsupported, programJob)
 	case c.profile >= recoverable && c.drawBool(0.02):

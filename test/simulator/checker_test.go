@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
 )
 
 // The invariants. A violation is reported under one of these names.
@@ -41,7 +42,7 @@ const (
 // machine and uses no comparison code of the product.
 type checker struct {
 	*world
-	// inputs omits OutOfBand inputs, and starts with those sent to a decoy, in that
+	// inputs omits OutOfBand inputs and the closes of channels, and starts with those sent to a decoy, in that
 	// order. inputSequences has the records of all.
 	inputs         []protocol.Message
 	inputSequences []int
@@ -93,7 +94,7 @@ func newChecker(w *world) *checker {
 
 func (c *checker) observeInput(input protocol.Message, sequence int) {
 	c.inputSequences = append(c.inputSequences, sequence)
-	if !input.Has(protocol.OutOfBand) {
+	if !input.Has(protocol.OutOfBand) && input.Kind != shell.KindClose {
 		c.inputs = append(c.inputs, input)
 	}
 }
@@ -126,6 +127,9 @@ func (c *checker) checkSend(l *leg, input protocol.Message) {
 		c.checkStateInput(l, input)
 		return
 	}
+	if input.Kind == shell.KindClose { // It follows the end of its channel, which the decoy checks.
+		return
+	}
 	if history.inputCount == c.sentCount && !input.Has(protocol.OutOfBand) {
 		c.orderInput(input)
 	}
@@ -154,7 +158,9 @@ func (c *checker) orderInput(input protocol.Message) {
 }
 
 func (c *checker) checkConsume(input protocol.Message) {
-	c.activityTime = c.now
+	if c.activityTime = c.now; input.Kind == shell.KindClose {
+		return
+	}
 	if c.consumedCount++; c.consumedCount != c.owner.history.inputCount {
 		c.reportf(invariantReplay, "%d inputs are consumed, but the owner was sent %d", c.consumedCount, c.owner.history.inputCount)
 	}

@@ -48,6 +48,9 @@ func newDecoys(w *world) (decoys []*modelDecoy) {
 	for _, tier := range []protocol.Tier{protocol.Cheap, protocol.Full} {
 		greetingFlags[tier] = drawElement(w.scheduler, 0, protocol.Script, protocol.Script)
 	}
+	if w.isSurvey {
+		greetingFlags[protocol.Full] |= protocol.Emulated
+	}
 	for index := range fullCount + 3 + w.IntN(5) {
 		d := &modelDecoy{world: w, tier: protocol.Cheap}
 		switch {
@@ -131,6 +134,7 @@ type decoyChannel struct {
 	uploadCommand string
 	// outputTime is the time of the last scheduled output other than echo.
 	outputTime time.Duration
+	isProbing  bool
 }
 
 func (i *instance) closeConnection(cause error) {
@@ -159,6 +163,12 @@ func (i *instance) handleInput(input protocol.Message) {
 		i.closeAfterOutput()
 	case input.Kind == shell.KindSetup:
 		i.channels[input.Channel] = &decoyChannel{number: input.Channel, mode: channelMode(input.Data[0])}
+	case input.Kind == shell.KindClose:
+		if c.isProbing {
+			i.reportf(invariantReplay, "leg %d has channel %d closed before its command has ended", i.leg.id, c.number)
+		}
+	case strings.HasPrefix(input.Command, programProbe):
+		i.startProbe(c)
 	case input.Kind == shell.KindShell:
 		i.endReply(c)
 	case input.Kind == shell.KindEOF && c.mode == modePipe:
@@ -183,6 +193,26 @@ func (i *instance) handleInput(input protocol.Message) {
 	default:
 		i.checksum = crc32.Update(i.checksum, crc32.IEEETable, input.Data)
 	}
+}
+
+func (i *instance) startProbe(c *decoyChannel) {
+	for _, other := range i.channels {
+		if other.isProbing && i.decoy.tier == protocol.Full {
+			i.coverage["follower: parallel commands"]++
+		}
+	}
+	// Only a slot is slow, so that the order of commands on an emulator is that of the transcript.
+	finish := func() {
+		c.isProbing = false
+		i.emitResult(c, fmt.Appendf(nil, "state %08x\n%c", i.checksum, replyTerminator))
+		i.endReply(c)
+	}
+	if i.decoy.tier == protocol.Cheap {
+		finish()
+		return
+	}
+	c.isProbing, c.outputTime = true, i.now+i.drawDuration(5*time.Millisecond)
+	i.scheduleAt(c.outputTime, finish)
 }
 
 func (i *instance) closeAfterOutput() {

@@ -65,6 +65,9 @@ func (c *checker) checkEvent(details event.Event, sequence int) {
 	case event.Divergence:
 		c.hasObstacle = c.hasObstacle || strings.HasPrefix(details.Decoy, string(protocol.Full))
 		c.coverage["follower: divergence"]++
+		if c.isSurvey && c.profile == faultFree && strings.HasPrefix(details.Command, programProbe) {
+			c.reportf(invariantReplay, "a probe has overlapped a change of the state: %+v", details)
+		}
 	}
 }
 

@@ -11,11 +11,13 @@ import (
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/verify"
 	"decoysplice/internal/session"
+	"decoysplice/internal/session/forecast"
 )
 
 // A command is a program name, a serial number and an optional file name.
 const (
 	programOrdinary    = "id"
+	programProbe       = "uname"  // changes nothing, and reads the state a moment after its start
 	programWrite       = "touch"  // its output is Persistent
 	programLateWrite   = "nohup"  // writes after its reply
 	programCreate      = "mktemp" // prints a file name that differs between decoys
@@ -85,7 +87,20 @@ func (p policy) DrawLead(protocol.Message) time.Duration { return p.drawDuration
 // IsOverloaded changes its answer at any step, which the machine must tolerate.
 func (p policy) IsOverloaded() bool { return p.drawDuration(10) == 0 }
 
-func (p policy) IsBenign() bool { return p.drawDuration(2) == 0 }
+func (p policy) NeedsReservation() bool { return p.drawBool(0.5) }
+
+func (p policy) ObserveInput(protocol.Message, forecast.Step) forecast.Allowance {
+	return forecast.Allowance{
+		Debt:        drawElement(p.scheduler, 0, 5*time.Millisecond, 125*time.Millisecond, 125*time.Millisecond),
+		IdleTimeout: drawElement(p.scheduler, 0, 5*time.Millisecond, forecast.NoTimeout, forecast.NoTimeout),
+	}
+}
+
+func (policy) ObserveClose(forecast.Step) {}
+
+func (policy) IsIndependent(input protocol.Message) bool {
+	return strings.HasPrefix(input.Command, programProbe)
+}
 
 func (policy) ObserveEscalation() {}
 
@@ -110,7 +125,12 @@ func (policy) ListPaths(protocol.Message) []string { return nil }
 
 func (policy) IsSubstituteError(protocol.Message) bool { return false }
 
-func (policy) GetChannelKinds() session.ChannelKinds { return session.ChannelKinds{} }
+func (p policy) GetChannelKinds() session.ChannelKinds {
+	if p.isSurvey {
+		return session.ChannelKinds{Open: shell.KindSetup, EOF: shell.KindEOF, Close: shell.KindClose}
+	}
+	return session.ChannelKinds{}
+}
 
 func (policy) GetJobDuration(protocol.Message) time.Duration { return 0 }
 

@@ -36,7 +36,7 @@ var expectedCoverage = []string{
 	"fault: proxy crash", "fault: proxy partition", "fault: proxy pause",
 	"fault: hung primary", "fault: hung follower", "session: closed with its slot", "session: out-of-resources failure",
 	"fault: false suspicion", "follower: competitor", "follower: competitor promoted",
-	"follower: divergence", "session: all inputs answered", "session: type-ahead", "vote: clean", "vote: fallback",
+	"follower: parallel commands", "follower: divergence", "session: all inputs answered", "session: type-ahead", "vote: clean", "vote: fallback",
 	"visit: compared slot", "visit: confirmed write", "visit: delta of a peer", "visit: failed append", "visit: token regained",
 }
 

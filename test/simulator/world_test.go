@@ -62,6 +62,8 @@ type world struct {
 	checker        *checker
 	// hangsNextInstance silences the next leg after its open.
 	hangsNextInstance bool
+	// isSurvey gives the attacker one client, whose commands are mostly probes on channels that it closes.
+	isSurvey bool
 }
 
 // violation is the panic value that ends a schedule.
@@ -92,6 +94,7 @@ func runSchedule(shared *environment, seed uint64) (found *violation) {
 	if w.profile >= recoverable {
 		w.stragglerShare = drawElement(w.scheduler, 0, 0.01, 0.1)
 	}
+	w.isSurvey = w.drawBool(0.1)
 	w.checker, w.decoys, w.proxy = newChecker(w), newDecoys(w), newProxy(w)
 	defer w.proxy.transcript.Close()
 	w.log, w.attacker = newCaptureLog(w), newAttacker(w)

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/base/processtime"
 	"decoysplice/internal/base/sleep"
 )
 
@@ -51,13 +52,13 @@ func AdaptCount(ctx context.Context) {
 	c := controller{count: defaultCount}
 	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	for {
-		startTime, startCPUTime := time.Now(), readCPUTime()
+		startTime, startCPUTime := time.Now(), processtime.ReadCPUTime()
 		if !sleep.For(ctx, sampleInterval) {
 			return
 		}
 		metrics.Read(runnable)
 		c.addSample(sample{
-			usedCores:     float64(readCPUTime()-startCPUTime) / float64(time.Since(startTime)),
+			usedCores:     float64(processtime.ReadCPUTime()-startCPUTime) / float64(time.Since(startTime)),
 			runnableCount: int(runnable[0].Value.Uint64()),
 		}, limitToAffinity(defaultCount))
 		runtime.GOMAXPROCS(c.count) // Only a change stops the world.
@@ -76,12 +77,6 @@ func (c *controller) addSample(s sample, countLimit int) {
 		*c = controller{count: c.count}
 	}
 	c.count = min(c.count, countLimit)
-}
-
-func readCPUTime() time.Duration {
-	var value unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &value) // The clock always exists.
-	return time.Duration(value.Nano())
 }
 
 // limitToAffinity replaces the runtime's own updates, which end when GOMAXPROCS is set.

@@ -101,10 +101,15 @@ func (a *admission) countConnections() int {
 
 // admitConnection returns the label of the failure metric with its error.
 func (c *connection) admitConnection() (cause string, err error) {
-	if err := c.server.intake.waitForTurn(c.socket.ctx, c.getSourceKey()); err != nil {
+	if err := c.server.pressure.WaitForTurn(c.socket.ctx, c.getSourceKey()); err != nil {
 		return "overload", err
 	}
 	return "limit", c.server.admission.admitOccupant(c, c.settings.deployment.Sessions, true)
+}
+
+func (c *connection) releaseAdmission() {
+	c.server.admission.releaseOccupant(c)
+	c.server.pressure.ObserveDeparture()
 }
 
 func (c *connection) getSourceKey() netip.Addr {

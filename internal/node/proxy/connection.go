@@ -131,7 +131,7 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 		c.refuseConnection(err)
 		return "refused"
 	}
-	defer c.server.admission.releaseOccupant(c)
+	defer c.releaseAdmission()
 
 	defer c.flushPlaintext()
 	defer c.countDeparture()

@@ -22,6 +22,7 @@ type metrics struct {
 
 func (s *server) registerMetrics(m *monitor.Monitor) {
 	latencyBounds := []float64{0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.025, 0.05, 0.1, 0.25, 1, 5}
+	captureWait := m.NewHistogram("capture_wait_seconds", "Time for which a write to an attacker waited for the capture log.", latencyBounds...)
 	s.metrics = metrics{
 		sessions:     m.NewCounterSet("sessions_total", "Attacker connections.", "protocol", s.settings.Load().deployment.ListProtocols()...),
 		rejections:   m.NewCounterSet("sessions_failed_total", "Connections that the proxy refused or lost by its own fault.", "cause", "limit", "overload", "evicted", "decoy", "visit", "capture", "panic"),
@@ -33,12 +34,16 @@ func (s *server) registerMetrics(m *monitor.Monitor) {
 		fastHandoffs: m.NewCounter("handoffs_within_20ms_total", "Escalations that committed within 20 ms."),
 		departures:   m.NewCounter("handoff_departures_total", "Sessions that ended within 2 s of the first outcome of their escalation."),
 		handoffStall: m.NewHistogram("handoff_stall_seconds", "Time from an escalation to its first outcome.", latencyBounds...),
-		captureWait:  m.NewHistogram("capture_wait_seconds", "Time for which a write to an attacker waited for the capture log.", latencyBounds...),
+		captureWait: prometheus.ObserverFunc(func(seconds float64) {
+			captureWait.Observe(seconds)
+			s.pressure.ObserveLogWait(time.Duration(seconds * float64(time.Second)))
+		}),
 	}
 
 	m.AddGauge("sessions_active", "Live attacker connections.", func() float64 { return float64(s.admission.countConnections()) })
 	m.AddGauge("transcript_spill_bytes", "Size of the sessions' spill files.", func() float64 { return float64(s.spillBudget.GetUsedSize()) })
 	m.AddFlag("decoys_available", "1 if every kind of decoy has an available member.", s.decoys.Ready)
+	m.AddFlag("overloaded", "1 while new connections wait because established sessions are slow.", s.pressure.IsOverloaded)
 	s.capture.RegisterMetrics(m)
 	steer.RegisterConntrackMetrics(m, s.node.Role)
 	m.SetReadinessCheck(func() error {
@@ -53,6 +58,8 @@ func (s *server) registerMetrics(m *monitor.Monitor) {
 			return errors.New("computing the RSA host keys")
 		case !s.isReady():
 			return errors.New("waiting for decoys")
+		case s.pressure.IsOverloaded():
+			return errors.New("overloaded: new connections wait, because decoys or the capture log are slow")
 		}
 		return errors.Join(s.checkServices(), s.checkSteering())
 	})

@@ -6,6 +6,7 @@ import (
 
 	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/node/proxy/pool"
+	"decoysplice/internal/node/proxy/pressure"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/verify"
@@ -28,7 +29,6 @@ func (p *policy) getRules() *rules.Set { return p.server.settings.Load().rules }
 func (p *policy) ClassifyCommand(command string) *rules.Trigger {
 	set := p.getRules()
 	p.giveaways.ObserveCommand(set, command)
-	p.forecast.ObserveCommand(command)
 	trigger, matches := p.ruleSession.FindTrigger(set, p.describeCommand(command))
 	p.logRuleMatches(matches)
 	return trigger
@@ -59,7 +59,34 @@ func (p *policy) InspectOutput(output protocol.Message) *rules.Trigger {
 	}
 }
 
+// getSlotCost estimates the CPU time to lease and reset a slot. A database has a server for each.
+func getSlotCost(protocolName string) time.Duration {
+	if protocolName == "postgres" || protocolName == "mysql" {
+		return 50 * time.Millisecond
+	}
+	return 5 * time.Millisecond
+}
+
+func (p *policy) NeedsReservation() bool { return p.forecast.NeedsReservation() }
+
+func (p *policy) ObserveInput(input protocol.Message, step forecast.Step) forecast.Allowance {
+	step.Class, step.Cost = "file access", step.Cost+getSlotCost(p.binding.Protocol)
+	if !input.Has(protocol.Opaque) || input.Has(protocol.Submit) {
+		step.Class = pace.Classify(p.binding.Protocol, input)
+	}
+	return p.forecast.ObserveStep(step)
+}
+
 func (p *policy) ObserveEscalation() { p.forecast.ObserveEscalation() }
+
+func (p *policy) ObserveClose(step forecast.Step) {
+	step.Cost += getSlotCost(p.binding.Protocol)
+	p.forecast.ObserveClose(step)
+}
+
+func (p *policy) IsIndependent(input protocol.Message) bool {
+	return p.binding.Protocol == "ssh" && determinism.IsIndependent(input)
+}
 
 func (p *policy) IsDeterministic(input protocol.Message) bool {
 	return determinism.IsDeterministic(p.binding.Protocol, input)
@@ -118,8 +145,6 @@ func getUnsupportedTimeout(protocolName string) time.Duration {
 	return 5 * time.Second
 }
 
-func (p *policy) IsBenign() bool { return p.forecast.IsBenign() }
-
 func (p *policy) JudgeReply(reply []protocol.Message) ([]byte, string) {
 	text := verify.ExtractTextAndContents(p.adapter, reply)
 	return text, p.giveaways.FindGiveaway(p.getRules(), text)
@@ -145,7 +170,7 @@ func (p *policy) DrawVoteTimeout() (timeout, fallbackDelay time.Duration) {
 	return timeout, time.Duration(float64(timeout) * meanDelayShare * rand.ExpFloat64())
 }
 
-func (p *policy) IsOverloaded() bool { return p.server.decoys.IsOverloaded() }
+func (p *policy) IsOverloaded() bool { return p.server.pressure.GetLevel() >= pressure.Elevated }
 
 func (p *policy) IsSuspect(decoyName string) bool { return p.server.decoys.IsSuspect(decoyName) }
 

@@ -86,7 +86,7 @@ func buildRelay(c *connection, history *transcript.Transcript) *relay {
 		close(r.done)
 	})
 	r.timer = c.server.scheduler.NewTimer(r.wakeMachine)
-	r.policy = &policy{connection: c, forecast: c.server.forecasts.StartSession(c.binding.Protocol)}
+	r.policy = &policy{connection: c, forecast: c.server.forecasts.StartSession(c.binding.Protocol, getSlotCost(c.binding.Protocol))}
 	history.HandleSpill = r.recycleEntryLocked
 	return r
 }

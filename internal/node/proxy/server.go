@@ -12,6 +12,7 @@ import (
 
 	"decoysplice/internal/base/hrtimer"
 	"decoysplice/internal/base/netio"
+	"decoysplice/internal/base/processtime"
 	"decoysplice/internal/base/workers"
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/cluster/config"
@@ -21,6 +22,7 @@ import (
 	"decoysplice/internal/dataplane/splice"
 	"decoysplice/internal/link/witness"
 	"decoysplice/internal/node/proxy/pool"
+	"decoysplice/internal/node/proxy/pressure"
 	"decoysplice/internal/node/proxy/slotarchive"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/session/forecast"
@@ -47,7 +49,7 @@ type server struct {
 	workers     workers.Pool
 	moves       moves
 	admission   admission
-	intake      intake
+	pressure    pressure.Controller
 	work        workLimiter
 	forecasts   forecast.Table
 	ruleLimiter rules.Limiter
@@ -71,6 +73,6 @@ type server struct {
 func (s *server) serve(ctx context.Context, listener net.Listener) {
 	context.AfterFunc(ctx, func() { s.isStopping.Store(true) })
 	go s.monitorStalls(ctx)
-	s.intake.start(ctx, runtime.NumCPU(), s.admission.countConnections)
+	s.pressure.Start(ctx, runtime.NumCPU(), processtime.ReadCPUTime)
 	netio.ServeConnections(ctx, listener, func(socket net.Conn) { s.serveConnection(ctx, socket.(*net.TCPConn)) })
 }

@@ -1,6 +1,7 @@
 package determinism
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -33,6 +34,14 @@ func IsReadOnly(protocolName string, input protocol.Message) bool {
 	default:
 		return protocolName == "s7comm" && s7Reader.MatchString(input.Command)
 	}
+}
+
+// processObserver matches what shows other processes, takes a process id or a random value, or waits.
+var processObserver = regexp.MustCompile(`\b(ps|pgrep|pidof|netstat|ss|sleep|wait|(ba)?sh|scp|uuid|RANDOM|\w*PID)\b|\$\{?[$!]|/proc\b/?([^a-z/]|$|self|loadavg|stat)`)
+
+// IsIndependent reports whether input starts a read-only command whose output is the same beside other such commands.
+func IsIndependent(input protocol.Message) bool {
+	return input.Kind == shell.KindExec && !processObserver.MatchString(input.Command) && isReadOnlyLine(input.Command)
 }
 
 func isReadOnlyLine(line string) bool {

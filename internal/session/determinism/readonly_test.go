@@ -51,3 +51,15 @@ func TestRequestsWithoutTheirWholeCommandAreUnknown(t *testing.T) {
 		}
 	}
 }
+
+func TestIndependentCommandsNeitherWriteNorSeeOtherProcesses(t *testing.T) {
+	for command, expected := range map[string]bool{
+		"uname -a": true, "grep -c ^processor /proc/cpuinfo": true, "free -m | grep Mem | awk '{print $2, $3}'": true, "ls -lh $(which ls)": true, "crontab -l": true,
+		"echo a > f": false, "mktemp": false, "ps aux": false, "echo $$": false, "echo $PPID": false, "ls /proc": false, "cat /proc/*/comm": false,
+		"cat /proc/self/stat": false, "cat /proc/loadavg": false, "sleep 1": false, "bash": false, "./payload": false,
+	} {
+		if actual := IsIndependent(protocol.Message{Kind: shell.KindExec, Flags: protocol.Submit, Command: command}); actual != expected {
+			t.Errorf("IsIndependent(%q) is %t", command, actual)
+		}
+	}
+}

@@ -1,49 +1,102 @@
-// Package forecast predicts from a session's first commands whether it may
-// escalate. A scan wave repeats a few short scripts, and most never do, so
-// replaying them on a full machine would only consume slots.
+// Package forecast learns when a session's replay has to start. Most sessions never
+// escalate, and one that does usually thinks before its trigger, so a replay can wait
+// until the session is idle after a command that triggers have followed.
 //
-// A forecast decides when a replay starts, never whether it is verified. An
-// attacker who trains the table delays only the replay of a few commands.
+// A context is the class of a session's last command, with the different class before it.
+// Each has two budgets of CPU time, which escalations refill and unused replays spend.
+//
+// A forecast decides when a replay starts, never whether it is verified. An attacker
+// who trains the table can make a handoff slow, but no replay waits for more than maximumDebt.
 package forecast
 
 import (
 	"hash/maphash"
+	"math"
+	"slices"
 	"sync"
+	"time"
 )
 
 const (
-	// learningCount is the number of sessions that must have a new prefix,
-	// without an escalation, before it counts as benign.
-	// A script of which 2% of runs escalate rarely gets that far.
-	learningCount = 256
-	// firstLearningCount applies to a first command, which is soon replayed if need be.
-	firstLearningCount = 32
-	// relearningCount replaces learningCount after an escalation.
-	relearningCount = 2000
-	// commandLimit is the length of the longest prefix that is tracked.
-	commandLimit = 8
-	// The table has bucketCount buckets of bucketSize prefixes.
+	// handoffValue is the CPU time that one unnoticed handoff is worth.
+	handoffValue = 30 * time.Second
+	// A budget starts at initialBudget, and holds the value of a few handoffs.
+	initialBudget, budgetLimit = 4 * time.Second, 4 * handoffValue
+	// chargeLimit bounds the charge for one session, since a long one is also worth more.
+	chargeLimit = 60 * time.Millisecond
+	// Scripts repeat. A context that has led to no trigger spends initialBudget once trialCount
+	// sessions have gone on from it. A session that ends there may have given up instead.
+	trialCount = 24
+	// initialReservationCount is the number of reservations that are made before any has been of use.
+	initialReservationCount = 32
+	// maximumDebt leaves half of the default hold timeout for a trigger that no forecast has expected.
+	maximumDebt = 125 * time.Millisecond
+	// pathLength is the number of contexts before a trigger that learn from it.
+	pathLength = 8
+	// One session in samplingInterval is replayed at once, which keeps the latencies for pacing current.
+	samplingInterval = 64
+	// The table has bucketCount buckets of bucketSize contexts.
 	bucketCount, bucketSize = 1024, 4
 )
 
+// NoTimeout is the IdleTimeout of a context that no trigger is expected to follow.
+const NoTimeout = time.Duration(math.MaxInt64 / 2)
+
+// Allowance is how far a follower may lag. Its zero value permits no lag.
+type Allowance struct {
+	// Debt is the replay time that fits into the attacker's think time before a trigger.
+	Debt time.Duration
+	// IdleTimeout is how long after the last reply all debt is due. A client that has finished leaves before it.
+	IdleTimeout time.Duration
+}
+
+// Step is an input that has a reply, or the end of a session.
+type Step struct {
+	// Class is equal for inputs that run the same programs.
+	Class string
+	// ThinkTime has passed since the last reply. IsCommand is set if a client's script, and not its library, has chosen that time.
+	ThinkTime time.Duration
+	IsCommand bool
+	// Cost estimates the CPU time of a replay of the earlier steps, with its slot.
+	Cost time.Duration
+}
+
 var seed = maphash.MakeSeed()
 
-// Table holds the history of command prefixes. The zero value is an empty
-// table. It is safe for concurrent use.
+// Table holds the history of contexts. The zero value is an empty table. It is safe for concurrent use.
 type Table struct {
 	mutex sync.Mutex
-	// Each bucket is ordered from the most to the least recently used prefix.
-	buckets [bucketCount][bucketSize]prefix
+	// Each bucket is ordered from the most to the least recently used context.
+	buckets      [bucketCount][bucketSize]context
+	sessionCount int
 }
 
-type prefix struct {
+type context struct {
 	hash uint64
-	// remainingCount is the number of further sessions after which the prefix is benign.
-	remainingCount int
+	// idleBudget pays for the replays of idle sessions, and is refilled if the next input is a trigger.
+	// pathBudget pays for a debt below maximumDebt, and is refilled by one of the next pathLength inputs.
+	idleBudget, pathBudget budget
+	// leads holds the think times before those triggers.
+	leads thinkTimes
 }
 
-// findPrefixLocked adds the prefix if it is missing.
-func (t *Table) findPrefixLocked(hash uint64, initialCount int) *prefix {
+type budget struct {
+	balance     time.Duration
+	hasRefilled bool
+}
+
+// spend charges cost, or trialCharge if that is more and no trigger has refilled b.
+func (b *budget) spend(cost, trialCharge time.Duration) {
+	if b.hasRefilled {
+		trialCharge = 0
+	}
+	b.balance = max(b.balance-max(min(cost, chargeLimit), trialCharge), 0)
+}
+
+func (b *budget) refill() { *b = budget{min(b.balance+handoffValue, budgetLimit), true} }
+
+// findContextLocked adds the context if it is missing.
+func (t *Table) findContextLocked(hash uint64, balance time.Duration) *context {
 	bucket := &t.buckets[hash%bucketCount]
 	index := 0
 	for index < bucketSize-1 && bucket[index].hash != hash {
@@ -51,71 +104,122 @@ func (t *Table) findPrefixLocked(hash uint64, initialCount int) *prefix {
 	}
 	found := bucket[index]
 	if found.hash != hash {
-		found = prefix{hash: hash, remainingCount: initialCount}
+		found = context{hash: hash, idleBudget: budget{balance: balance}, pathBudget: budget{balance: balance}}
 	}
 	copy(bucket[1:], bucket[:index])
 	bucket[0] = found
 	return &bucket[0]
 }
 
-// countSession reports whether the prefix was benign before this session.
-func (t *Table) countSession(hash uint64, initialCount int) (isBenign bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	found := t.findPrefixLocked(hash, initialCount)
-	if found.remainingCount == 0 {
-		return true
-	}
-	found.remainingCount--
-	return false
-}
-
-// Session follows the commands of one session. It is not safe for concurrent use.
+// Session follows the steps of one session. It is not safe for concurrent use.
 type Session struct {
 	table *Table
-	// hashes[n] identifies the first n commands.
-	hashes   []uint64
-	isBenign bool
+	// path has the latest contexts, the current one last. It starts with rootHash, the context of a login.
+	path                 []uint64
+	rootHash, classHash  uint64
+	thinkTimes           thinkTimes
+	allowance            Allowance
+	last                 Step
+	isSampled, isSettled bool
+	// hasIdled is set once the session has outlasted the idle timeout of its context, and hasEntered if the last step began that context.
+	hasIdled, hasEntered bool
+	// needsReservation is the verdict of the root context.
+	needsReservation bool
 }
 
-// StartSession counts a session of protocolName that has sent no command yet.
-func (t *Table) StartSession(protocolName string) Session {
+// StartSession returns the forecast of a session that has sent no input yet. Its slot costs slotCost.
+func (t *Table) StartSession(protocolName string, slotCost time.Duration) Session {
 	hash := maphash.String(seed, protocolName)
-	return Session{table: t, hashes: []uint64{hash}, isBenign: t.countSession(hash, learningCount)}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	root := t.findContextLocked(hash, initialReservationCount*slotCost)
+	needsReservation := root.idleBudget.balance > 0
+	root.idleBudget.spend(slotCost, 0)
+	t.sessionCount++
+	return Session{table: t, path: []uint64{hash}, rootHash: hash, needsReservation: needsReservation, isSampled: t.sessionCount%samplingInterval == 0}
 }
 
-// ObserveCommand extends the session's prefix by command.
-func (s *Session) ObserveCommand(command string) {
-	if len(s.hashes) > commandLimit {
-		s.isBenign = false
-		return
-	}
-	hash := maphash.Comparable(seed, [2]uint64{s.hashes[len(s.hashes)-1], maphash.String(seed, command)})
-	initialCount := learningCount
-	if len(s.hashes) == 1 {
-		initialCount = firstLearningCount
-	}
-	s.hashes, s.isBenign = append(s.hashes, hash), s.table.countSession(hash, initialCount)
-}
+// NeedsReservation reports whether enough sessions escalate on their first input to lease a slot at each login.
+func (s *Session) NeedsReservation() bool { return s.needsReservation }
 
-// ObserveEscalation reports that the last command, or its reply, was a trigger.
-func (s *Session) ObserveEscalation() {
-	if len(s.hashes) == 1 {
-		return // no command caused it
+// ObserveStep returns the allowance that applies from step on.
+func (s *Session) ObserveStep(step Step) Allowance {
+	s.observeThinkTime(step)
+	classHash := maphash.String(seed, step.Class)
+	if s.last, s.hasEntered = step, classHash != s.classHash; !s.hasEntered || s.isSettled {
+		return s.allowance
 	}
-	// All sessions share the empty prefix, so only a first command counts against it.
-	hashes := s.hashes[:1]
-	if len(s.hashes) > 2 {
-		hashes = s.hashes[1:]
-	}
+	hash := maphash.Comparable(seed, [3]uint64{s.rootHash, s.classHash, classHash})
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
-	for _, hash := range hashes {
-		s.table.findPrefixLocked(hash, 0).remainingCount = relearningCount
+	s.chargeContextLocked(step.Cost, initialBudget/trialCount+1)
+	s.path, s.classHash = append(slices.Delete(s.path, 0, max(len(s.path)-pathLength, 0)), hash), classHash
+	if entered := s.table.findContextLocked(hash, initialBudget); !s.isSampled {
+		s.allowance = entered.computeAllowance(s.thinkTimes)
+	}
+	return s.allowance
+}
+
+func (s *Session) observeThinkTime(step Step) {
+	s.hasIdled = s.hasIdled || step.ThinkTime >= s.allowance.IdleTimeout
+	if step.IsCommand {
+		s.thinkTimes.addSample(step.ThinkTime)
 	}
 }
 
-// IsBenign reports whether no recent session that began with the same commands
-// has escalated. Before the first command, it reports whether none has
-// escalated on its first.
-func (s *Session) IsBenign() bool { return s.isBenign }
+func (s *Session) chargeContextLocked(cost, trialCharge time.Duration) {
+	if hash := s.path[len(s.path)-1]; hash != s.rootHash {
+		left := s.table.findContextLocked(hash, initialBudget)
+		if left.pathBudget.spend(cost, trialCharge); s.hasIdled {
+			left.idleBudget.spend(cost, trialCharge)
+		}
+	}
+	s.hasIdled = false
+}
+
+// computeAllowance takes the session's own think times for those before a trigger, until it knows enough of these.
+func (c *context) computeAllowance(own thinkTimes) Allowance {
+	const idleShare, idleTimeoutLimit = 8, 50 * time.Millisecond
+	lead := c.leads.mergePrior(own).estimateMinimum()
+	idleTimeout := min(lead/idleShare, idleTimeoutLimit)
+	allowance := Allowance{Debt: maximumDebt, IdleTimeout: NoTimeout}
+	if c.pathBudget.balance > 0 {
+		allowance.Debt = min(lead-idleTimeout, maximumDebt)
+	}
+	if c.idleBudget.balance > 0 {
+		allowance.IdleTimeout = idleTimeout
+	}
+	return allowance
+}
+
+// ObserveEscalation reports that the last step, or its reply, was a trigger.
+func (s *Session) ObserveEscalation() {
+	path := s.path
+	if s.hasEntered {
+		path = path[:len(path)-1]
+	}
+	if s.isSettled || s.last.Class == "" {
+		return
+	}
+	s.isSettled = true
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	for index, hash := range path {
+		passed := s.table.findContextLocked(hash, 0)
+		passed.pathBudget.refill()
+		if passed.leads.addSample(s.last.ThinkTime); index == len(path)-1 {
+			passed.idleBudget.refill()
+		}
+	}
+}
+
+// ObserveClose reports the end of the session.
+func (s *Session) ObserveClose(step Step) {
+	if !s.isSettled {
+		s.isSettled = true
+		s.observeThinkTime(step)
+		s.table.mutex.Lock()
+		defer s.table.mutex.Unlock()
+		s.chargeContextLocked(step.Cost, 0)
+	}
+}

@@ -84,6 +84,14 @@ var mutants = []struct {
 		replacement: labtest.Replacement{File: "internal/session/replay.go", Old: "oldest.isOvertaken &&", New: "false &&"},
 	},
 	{
+		name: "a channel is closed under its command", invariant: "a decoy gets each input once and in order",
+		replacement: labtest.Replacement{File: "internal/session/replay.go", Old: "reply.closingInputs = append(reply.closingInputs, message)", New: "l.sendMessage(message)"},
+	},
+	{
+		name: "a write overtakes a parallel command", invariant: "a decoy gets each input once and in order",
+		replacement: labtest.Replacement{File: "internal/session/parallel.go", Old: " && l.semantics.IsIndependent(input)"},
+	},
+	{
 		name: "a reply precedes its delta", invariant: "the visit's log has each confirmed write once",
 		replacement: labtest.Replacement{File: "internal/session/visit.go", Old: "m.primary.deltas.isEmpty() && "},
 	},

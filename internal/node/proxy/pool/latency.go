@@ -31,11 +31,6 @@ func (e *latencyEstimate) computeFreshness(now time.Time, halfLife time.Duration
 	return math.Exp2(-now.Sub(e.sampleTime).Seconds() / halfLife.Seconds())
 }
 
-// decayMean halves the mean for every halfLife without a sample.
-func (e *latencyEstimate) decayMean(now time.Time, halfLife time.Duration) {
-	e.mean, e.sampleTime = time.Duration(float64(e.mean)*e.computeFreshness(now, halfLife)), now
-}
-
 // computeTimeout returns the latency that few requests exceed, within the
 // bounds. It is maximum until there is a sample.
 func (e *latencyEstimate) computeTimeout(minimum, maximum time.Duration) time.Duration {

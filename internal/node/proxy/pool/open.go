@@ -160,17 +160,12 @@ func (p *Pool) runAttempt(started *attempt, client *link.Client, request Request
 }
 
 func (p *Pool) observeOpen(health *hostHealth, key class, latency time.Duration) {
-	// The limit keeps one outlier from making a host slow or the pool overloaded.
-	latency = min(latency, 2*overloadLatency)
+	const sampleLimit = 60 * time.Millisecond // It keeps one outlier from making a host slow.
+	latency = min(latency, sampleLimit)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now, typical := time.Now(), p.typicalOpens[key]
 	typical.addSample(now, latency, poolWindowSize)
 	p.typicalOpens[key] = typical
 	health.observeOpen(key, latency, typical.mean)
-	if key.tier == protocol.Cheap {
-		p.cheapOpens.decayMean(now, overloadHalfLife)
-		p.cheapOpens.addSample(now, latency, poolWindowSize)
-		p.overloadEndTime.Store(new(p.cheapOpens.computeRecoveryTime(overloadLatency, overloadHalfLife)))
-	}
 }

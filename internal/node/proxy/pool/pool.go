@@ -21,11 +21,6 @@ import (
 // ErrUnavailable reports that no decoy accepted a Request.
 var ErrUnavailable = errors.New("no decoy is available")
 
-// overloadLatency is the mean time of a cheap decoy's open that indicates an
-// overload. An open does almost no work, so this is queueing. The mean is taken
-// to halve every overloadHalfLife, so that a burst has no lasting effect.
-const overloadLatency, overloadHalfLife = 30 * time.Millisecond, 2 * time.Second
-
 // Options configures a Pool.
 type Options struct {
 	// Machine is that of the proxy. Cheap decoys on it are preferred.
@@ -128,12 +123,10 @@ type Pool struct {
 	failures map[string][]string
 	// typicalOpens holds the time of an open over all hosts.
 	typicalOpens map[class]latencyEstimate
-	cheapOpens   latencyEstimate
 
 	// The remaining fields are read without the mutex.
-	healthByDecoy   atomic.Pointer[map[string]*hostHealth]
-	speeds          atomic.Pointer[speedTable]
-	overloadEndTime atomic.Pointer[time.Time]
+	healthByDecoy atomic.Pointer[map[string]*hostHealth]
+	speeds        atomic.Pointer[speedTable]
 	// latestHosts holds the host of each tier's latest selection.
 	latestHosts map[protocol.Tier]*atomic.Pointer[hostHealth]
 }
@@ -213,7 +206,7 @@ func (p *Pool) addMembersLocked(agent *agentLink, hosts []config.DecoyHost) {
 }
 
 // IsSuspect reports whether the host of decoyName, or its agent, has stopped
-// answering. Like IsOverloaded and GetRoundTrip, it takes no lock.
+// answering. Like GetRoundTrip, it takes no lock.
 func (p *Pool) IsSuspect(decoyName string) bool {
 	health := (*p.healthByDecoy.Load())[decoyName]
 	return health != nil && health.isSilent.Load()
@@ -223,12 +216,6 @@ func (p *Pool) IsSuspect(decoyName string) bool {
 func (p *Pool) IsUnresponsive(decoyName string) bool {
 	health := (*p.healthByDecoy.Load())[decoyName]
 	return health != nil && health.isUnresponsive.Load()
-}
-
-// IsOverloaded reports whether cheap decoys are slow for all sessions.
-func (p *Pool) IsOverloaded() bool {
-	endTime := p.overloadEndTime.Load()
-	return endTime != nil && time.Until(*endTime) > 0
 }
 
 // GetRoundTrip predicts Lease.GetRoundTrip for the next lease in tier.

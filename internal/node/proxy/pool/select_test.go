@@ -124,29 +124,6 @@ func TestLeaseMovesToAProxyThatHasNoLinkToItsAgent(t *testing.T) {
 	}
 }
 
-func TestOverloadNeedsManySlowOpensAndEndsByItself(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		p, health := New(Options{}), newHostHealth(nil)
-		observeOpens := func(count int, latency time.Duration, expectsOverload bool) {
-			t.Helper()
-			for range count {
-				p.observeOpen(health, class{tier: protocol.Cheap}, latency)
-			}
-			if p.IsOverloaded() != expectsOverload {
-				t.Fatalf("IsOverloaded is %t after %d opens of %s", !expectsOverload, count, latency)
-			}
-		}
-		observeOpens(1, time.Second, false)
-		observeOpens(100, time.Millisecond, false)
-		observeOpens(5, time.Second, false)
-		observeOpens(30, 2*overloadLatency, true)
-		time.Sleep(overloadHalfLife)
-		observeOpens(0, 0, false)
-		time.Sleep(time.Hour)
-		observeOpens(1, time.Second, false)
-	})
-}
-
 func TestSlowHostIsAvoidedAndTriedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, fast, slow := New(Options{}), newHostHealth(nil), newHostHealth(nil)

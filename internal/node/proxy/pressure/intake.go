@@ -1,0 +1,163 @@
+// Package pressure measures the queues that a proxy's sessions wait in, and admits work by them. As they
+// grow, the proxy first sheds optional replays and then delays new connections, as a listen backlog does.
+// Established sessions and their handoffs are never shed.
+package pressure
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"decoysplice/internal/base/sleep"
+)
+
+const (
+	// interval is the period to which an allowance applies.
+	interval = 100 * time.Millisecond
+	// waitTimeout is the wait after which a new connection is refused.
+	waitTimeout = 10 * time.Second
+	// The median queueing delays that count as Congested. The log's includes a sync, which some disks take long for.
+	openDelayLimit, logDelayLimit = 20 * time.Millisecond, 80 * time.Millisecond
+	// burstIntervalCount exceeds the congestion that a burst of triggers or a failover causes for a second.
+	burstIntervalCount = 16
+	// A quiet proxy admits initialAllowance connections for each processor in an interval, and follows a flood by rampFactor.
+	initialAllowance, rampFactor = 8, 1.125
+	// The gain changes by these factors in each interval. From maximumGain on, the overload is over.
+	gainDecrease, gainIncrease = 0.9, 1.04
+	minimumGain, maximumGain   = 0.25, 4
+	// minimumDepartureRate lets connections in, and so samples, while none ends.
+	minimumDepartureRate = 2
+	// guaranteedCores is the CPU use up to which the proxy is not the cause of a congestion.
+	guaranteedCores = 0.25
+	// rateDecay is the weight that a measured rate keeps after each interval.
+	rateDecay = 0.9
+)
+
+// ErrOverloaded is the cause of a refusal.
+var ErrOverloaded = errors.New("the proxy is overloaded")
+
+// Controller is safe for concurrent use. Its zero value admits everything until Start.
+type Controller struct {
+	opens, logWaits gauge
+	level           atomic.Int32
+	isOverloaded    atomic.Bool
+	departureCount  atomic.Int64
+
+	mutex sync.Mutex
+	// allowance is added to credit in each interval. It is 0 before Start.
+	allowance, credit, quietAllowance float64
+	admittedCount                     int
+	// departureRate is the recent mean of departureCount, and usedCores that of the process's CPU use.
+	departureRate, usedCores float64
+	// congestedCount counts congested intervals less the others.
+	congestedCount int
+	// gain is the number of connections that are admitted for each that ends, or 0 without an overload. A connection
+	// brings load for many seconds, so a controlled rate would oscillate, and a controlled number does not.
+	gain    float64
+	backlog backlog
+}
+
+// Start limits the rate of connections until ctx ends. readCPUTime returns that of the process.
+func (c *Controller) Start(ctx context.Context, processorCount int, readCPUTime func() time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.quietAllowance = float64(initialAllowance * max(processorCount, 4))
+	c.allowance, c.credit = c.quietAllowance, c.quietAllowance
+	go func() {
+		for startTime, startCPUTime := time.Now(), readCPUTime(); sleep.For(ctx, interval); {
+			endTime, endCPUTime := time.Now(), readCPUTime()
+			c.finishInterval(float64(endCPUTime-startCPUTime) / float64(endTime.Sub(startTime)))
+			startTime, startCPUTime = endTime, endCPUTime
+		}
+	}()
+}
+
+// ObserveOpen takes the time to open a cheap decoy. An open does almost no work,
+// so this measures the queues of proxy, agent and decoy host.
+func (c *Controller) ObserveOpen(latency time.Duration) { c.opens.addSample(latency, openDelayLimit) }
+
+// ObserveLogWait takes the time for which a reply has waited for the capture log.
+func (c *Controller) ObserveLogWait(latency time.Duration) {
+	c.logWaits.addSample(latency, logDelayLimit)
+}
+
+// GetLevel takes no lock.
+func (c *Controller) GetLevel() Level { return Level(c.level.Load()) }
+
+// IsOverloaded reports whether connections wait because of a lasting congestion.
+func (c *Controller) IsOverloaded() bool { return c.isOverloaded.Load() }
+
+// WaitForTurn returns nil once a new connection from source may be served.
+func (c *Controller) WaitForTurn(ctx context.Context, source netip.Addr) error {
+	c.mutex.Lock()
+	if c.allowance == 0 || c.credit >= 1 {
+		c.spendCreditLocked()
+		c.mutex.Unlock()
+		return nil
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, waitTimeout, ErrOverloaded)
+	defer cancel()
+	added := waiter{ctx: ctx, admitted: make(chan struct{})}
+	isAdded := c.backlog.addWaiter(source, added)
+	if c.mutex.Unlock(); !isAdded {
+		return ErrOverloaded
+	}
+	select {
+	case <-added.admitted:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// ObserveDeparture reports the end of a connection for which WaitForTurn has returned nil.
+func (c *Controller) ObserveDeparture() { c.departureCount.Add(1) }
+
+func (c *Controller) spendCreditLocked() {
+	c.credit--
+	c.admittedCount++
+}
+
+func (c *Controller) finishInterval(usedCores float64) {
+	level := max(c.opens.computeLevel(), c.logWaits.computeLevel())
+	c.level.Store(int32(level))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.usedCores = rateDecay*c.usedCores + (1-rateDecay)*usedCores
+	c.departureRate = rateDecay*c.departureRate + (1-rateDecay)*float64(c.departureCount.Swap(0))
+	if c.usedCores < guaranteedCores {
+		level = Normal
+	}
+	c.adjustGainLocked(level)
+	c.allowance = min(rampFactor*c.allowance, max(2*float64(c.admittedCount), c.quietAllowance))
+	if c.gain > 0 {
+		c.allowance = c.gain * max(c.departureRate, minimumDepartureRate)
+	}
+	c.credit, c.admittedCount = min(c.credit, 1)+c.allowance, 0
+	for c.backlog.removeExpired(); c.backlog.count > 0 && c.credit >= 1; c.spendCreditLocked() {
+		c.backlog.admitNext()
+	}
+	c.isOverloaded.Store(c.gain > 0 && c.backlog.count > 0)
+}
+
+func (c *Controller) adjustGainLocked(level Level) {
+	switch {
+	case c.gain == 0 && level != Congested:
+		c.congestedCount = max(c.congestedCount-1, 0)
+	case c.gain == 0:
+		if c.congestedCount++; c.congestedCount == burstIntervalCount {
+			c.gain, c.congestedCount = 1, 0
+		}
+	case level == Congested:
+		c.gain = max(min(c.gain, 1)*gainDecrease, minimumGain)
+	case level == Elevated:
+		c.gain = 1
+	case c.gain < maximumGain:
+		c.gain = max(c.gain, 1) * gainIncrease
+	default:
+		c.gain = 0
+	}
+}

@@ -1,0 +1,161 @@
+package pressure
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+type intakeResult struct{ delayedCount, refusedCount, otherRefusedCount int }
+
+func newCPUClock(usedCores float64) func() time.Duration {
+	startTime := time.Now()
+	return func() time.Duration { return time.Duration(usedCores * float64(time.Since(startTime))) }
+}
+
+// offerConnections runs a minute of arrivals on 8 processors. One in a thousand
+// is from another source than the rest.
+func offerConnections(t *testing.T, rate int, usedCores float64, getLatency func(index int) time.Duration) (result intakeResult) {
+	synctest.Test(t, func(t *testing.T) {
+		var i Controller
+		var mutex sync.Mutex
+		var clients sync.WaitGroup
+		i.Start(t.Context(), 8, newCPUClock(usedCores))
+		i.ObserveOpen(time.Millisecond)
+		for index := range 60 * rate {
+			isOther, source := index%1000 == 999, netip.AddrFrom4([4]byte{198, 18, 0, 1})
+			if isOther {
+				source = source.Next()
+			}
+			clients.Go(func() {
+				startTime := time.Now()
+				err := i.WaitForTurn(context.Background(), source)
+				mutex.Lock()
+				defer mutex.Unlock()
+				if time.Since(startTime) > 0 {
+					result.delayedCount++
+				}
+				switch {
+				case err == nil:
+					i.ObserveOpen(getLatency(index))
+					time.AfterFunc(10*time.Second, i.ObserveDeparture)
+				case isOther:
+					result.otherRefusedCount++
+				default:
+					result.refusedCount++
+				}
+			})
+			time.Sleep(time.Second / time.Duration(rate))
+		}
+		clients.Wait()
+	})
+	return result
+}
+
+func TestIntakeDelaysNothingAtThePeak(t *testing.T) {
+	const rate = 175
+	result := offerConnections(t, rate, 1, func(index int) time.Duration {
+		if isStraggler, isBurst := index%3 == 0, index/rate%10 == 0; isStraggler || isBurst {
+			return time.Second
+		}
+		return 10 * time.Millisecond
+	})
+	if result != (intakeResult{}) {
+		t.Errorf("the result is %+v, expected no delay", result)
+	}
+}
+
+func TestIntakeFollowsAnyRateWithoutCongestion(t *testing.T) {
+	if result := offerConnections(t, 2000, 1, func(int) time.Duration { return time.Millisecond }); result.refusedCount > 0 || result.delayedCount > 5000 {
+		t.Errorf("the result is %+v, expected only a short initial delay", result)
+	}
+}
+
+func TestOverloadRefusesTheHeaviestSource(t *testing.T) {
+	result := offerConnections(t, 200, 1, func(int) time.Duration { return 200 * time.Millisecond })
+	if result.refusedCount < 10_000 || result.otherRefusedCount > 0 {
+		t.Errorf("the result is %+v, expected refusals of the heavy source alone", result)
+	}
+}
+
+func TestProxyThatUsesLittleCPUDelaysNothingOnABusyMachine(t *testing.T) {
+	if result := offerConnections(t, 200, guaranteedCores/2, func(int) time.Duration { return 200 * time.Millisecond }); result != (intakeResult{}) {
+		t.Errorf("the result is %+v, expected no delay", result)
+	}
+}
+
+func TestLevelNeedsManySlowSamplesAndFallsByItself(t *testing.T) {
+	var g gauge
+	observe := func(count int, latency time.Duration, expected Level) {
+		t.Helper()
+		for range count {
+			g.addSample(latency, openDelayLimit)
+		}
+		if actual := g.computeLevel(); actual != expected {
+			t.Fatalf("the level is %d after %d samples of %s, expected %d", actual, count, latency, expected)
+		}
+	}
+	observe(1, time.Second, Normal)
+	observe(100, time.Millisecond, Normal)
+	observe(5, time.Second, Normal)
+	observe(100, openDelayLimit, Elevated)
+	observe(200, 2*openDelayLimit, Congested)
+	for range 2 * time.Second / interval {
+		g.computeLevel()
+	}
+	observe(1, time.Second, Normal)
+}
+
+// The model is an M/M/1 queue whose utilization is the share of capacity that the live sessions take.
+func TestTwiceTheCapacityIsServedAtNearlyAllOfIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity, meanDuration, baseLatency = 100, 10 * time.Second, 2 * time.Millisecond
+		var c Controller
+		var liveCount, admittedCount, slowCount atomic.Int64
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		c.Start(t.Context(), 32, newCPUClock(1))
+		c.ObserveOpen(baseLatency)
+		random := rand.New(rand.NewPCG(1, 2))
+		offerLoad := func(rate int, duration time.Duration) (admittedRate, slowShare float64) {
+			admittedCount.Store(0)
+			slowCount.Store(0)
+			for range rate * int(duration.Seconds()) {
+				source, sessionTime := netip.AddrFrom4([4]byte{198, 18, byte(random.IntN(256)), 1}), time.Duration(random.ExpFloat64()*float64(meanDuration))
+				clients.Go(func() {
+					if c.WaitForTurn(t.Context(), source) != nil {
+						return
+					}
+					utilization := float64(liveCount.Add(1)) / (capacity * meanDuration.Seconds())
+					latency := time.Duration(float64(baseLatency) / max(1-utilization, 0.002))
+					c.ObserveOpen(latency)
+					if admittedCount.Add(1); latency > 150*time.Millisecond {
+						slowCount.Add(1)
+					}
+					time.Sleep(sessionTime)
+					liveCount.Add(-1)
+					c.ObserveDeparture()
+				})
+				time.Sleep(time.Second / time.Duration(rate))
+			}
+			return float64(admittedCount.Load()) / duration.Seconds(), float64(slowCount.Load()) / float64(admittedCount.Load())
+		}
+		offerLoad(capacity/2, 30*time.Second)
+		offerLoad(2*capacity, 20*time.Second)
+		// Latencies are ordinary up to four fifths of the utilization.
+		const usableRate = 0.8 * capacity
+		rate, slowShare := offerLoad(2*capacity, 2*time.Minute)
+		if t.Logf("%.0f connections a second are admitted", rate); rate < usableRate || slowShare > 0.05 || !c.IsOverloaded() {
+			t.Errorf("%.0f connections a second are admitted, %.2f of them slow, with IsOverloaded %t", rate, slowShare, c.IsOverloaded())
+		}
+		offerLoad(capacity/2, waitTimeout)
+		if rate, _ := offerLoad(capacity/2, 5*time.Second); rate < capacity/2 || c.IsOverloaded() {
+			t.Errorf("%.0f connections a second are admitted after the overload, with IsOverloaded %t", rate, c.IsOverloaded())
+		}
+	})
+}
