@@ -157,11 +157,13 @@ func (m *Machine) isPrimaryContested() bool {
 func (m *Machine) acceptDelta(next queuedDelta) (isAccepted bool) {
 	d, isWrite := &m.log, next.output.Has(protocol.Persistent)
 	delta, _ := protocol.DecodeDelta(next.output.Data) // handleDelta has checked it.
+	expected := protocol.NewExpectedDelta(delta.Operations)
+	expected.Flags |= next.output.Flags & protocol.Persistent
 	switch {
-	case !m.options.Retention || next.output.IsTransientDelta():
+	case !m.options.Retention || next.output.IsTransientDelta() || d.repeatCount == 0 && m.visit.isStale && !isWrite:
+		expected.Flags |= protocol.Immediate // It is no entry of the log.
 	case d.repeatCount > 0:
 		d.repeatCount--
-	case m.visit.isStale && !isWrite:
 	case m.visit.isStale:
 		m.resolveStaleWrite()
 		return false
@@ -181,8 +183,6 @@ func (m *Machine) acceptDelta(next queuedDelta) (isAccepted bool) {
 		m.visit.hasWritten = true
 		m.primary.deltas.writeLead--
 	}
-	expected := protocol.NewExpectedDelta(delta.Operations)
-	expected.Flags |= next.output.Flags & protocol.Persistent
 	m.appendStateEntry(expected)
 	return true
 }

@@ -41,6 +41,13 @@ func (h *harness) ReleaseToken(kind ReleaseKind) {
 	h.addEffect("release token")
 }
 
+// The methods of JointVisit are not called without VisitStatus.Joint.
+func (h *harness) BeginJointReplay(LegID) string        { panic("unexpected joint replay") }
+func (h *harness) CancelJointReplay(string)             { panic("unexpected joint replay") }
+func (h *harness) JoinReplay(string) bool               { panic("unexpected joint replay") }
+func (h *harness) LeaveJointReplay()                    { panic("unexpected joint replay") }
+func (h *harness) ReportProgress(string, JointProgress) { panic("unexpected joint replay") }
+
 func describeStateInput(input protocol.Message) string {
 	delta, _ := protocol.DecodeDelta(input.Data)
 	switch {

@@ -137,7 +137,7 @@ func (m *Machine) getHoldExtension() time.Duration {
 func (m *Machine) manageTargets() {
 	h := &m.handoff
 	switch leader, last := m.legs.rankFollowers(roleTarget); {
-	case m.visit.isStale:
+	case m.visit.isStale || m.visit.joint.role != jointNone:
 	case last != leader && !h.phase.isHolding() && leader.isCaughtUp() && !leader.isSuspect():
 		m.closeLeg(last)
 	case leader != nil:
@@ -157,7 +157,7 @@ func (m *Machine) advanceTarget(target *leg) {
 	m.checkRestingState(target)
 	// Once the hold is over, the primary answers the trigger, and the target has
 	// to match that reply too.
-	if isDue := phase.isHolding() || phase == phaseLate && (m.isAnswered() || m.visit.isYielding); !isDue || !m.mayHandOff() {
+	if isDue := phase.isHolding() || phase == phaseLate && (m.isAnswered() || m.visit.isYielding); !isDue || !m.mayHandOff() || m.awaitsPeers(target) {
 		return
 	}
 	target.verifyOpenExchanges()

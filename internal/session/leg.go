@@ -143,6 +143,15 @@ func (m *Machine) openPrimary() {
 }
 
 func (m *Machine) openFollower(role legRole) {
+	l := m.newFollower(role)
+	if role == roleTarget && m.needsJointReplay() {
+		m.beginJointRole(l, jointLeader, "")
+	}
+	m.openLeg(l)
+	m.changed = true
+}
+
+func (m *Machine) newFollower(role legRole) *leg {
 	l := &leg{role: role, tier: m.tier, verifier: m.semantics.NewVerifier(), replay: replayState{progressTime: m.now, entryTime: m.now}}
 	if role == roleReserved || role == roleTarget {
 		l.tier, l.allowsParallelReplay = protocol.Full, !m.needsLockstep && !m.hasDiverged() && !m.visit.isStale
@@ -150,8 +159,7 @@ func (m *Machine) openFollower(role legRole) {
 			l.lease = leaseSpeculative
 		}
 	}
-	m.openLeg(l)
-	m.changed = true
+	return l
 }
 
 // closeLegs closes the legs that match. It replaces m.legs, so a caller may be
@@ -195,9 +203,10 @@ func (m *Machine) releaseFollowers(match func(*leg) bool) {
 
 // failLeg closes a leg that was refused or lost its decoy.
 func (m *Machine) failLeg(l *leg, err error) {
-	role := l.role
+	role, joint := l.role, m.getJointRole(l)
 	m.closeLeg(l)
 	switch {
+	case joint == jointParticipant && !m.visit.isStale:
 	case role == rolePrimary:
 		m.beginFailover(err)
 	case role == roleReserved || role == roleTarget:

@@ -121,6 +121,7 @@ func (m *Machine) Advance(now time.Duration) time.Duration {
 		} else if len(m.legs) > 1 || m.voters.targetCount > 0 {
 			m.scheduleWakeup(m.now + deferralLimit)
 		}
+		m.advanceJointReplay()
 		m.advanceHandoff()
 		if m.closeReason == "" {
 			m.replaceHungPrimary()

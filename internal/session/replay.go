@@ -152,6 +152,9 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 	if l.lease == leaseSpeculative && !message.IsExpectedDelta() && !m.debt.isDue(entry.Debt) {
 		return false
 	}
+	if !m.waitForPeers(l, entry) {
+		return false
+	}
 	if message.IsStateMessage() {
 		return m.replayStateEntry(l, entry)
 	}
@@ -364,6 +367,10 @@ func (m *Machine) dropDivergedFollower(l *leg, found *mismatch) {
 func (m *Machine) dropFollower(l *leg, details event.Divergence, reply []protocol.Message) {
 	details.Decoy = l.decoy
 	m.effects.Record(details)
+	if m.getJointRole(l) != jointNone { // Another connection may be the cause.
+		m.releaseFollower(l)
+		return
+	}
 	m.releaseFollower(l)
 	if l.replay.parallel.hasOverlapped {
 		m.needsLockstep = true

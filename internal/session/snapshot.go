@@ -34,6 +34,7 @@ func (m *Machine) HandleTakeover() { m.nextLegID += takeoverLegIDStep }
 
 // HandleMove reports that the machine has a new caller, which knows of no earlier request to its Visit.
 func (m *Machine) HandleMove() {
+	m.visit.joint.hasMoved = true
 	if m.log.phase == logReading {
 		m.log.phase = logIdle
 	}

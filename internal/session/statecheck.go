@@ -66,7 +66,7 @@ func (m *Machine) replayStateEntry(l *leg, entry transcript.Entry) bool {
 			l.deltas.writeLead--
 		}
 		if l.tier == protocol.Full || l.isEmulator() {
-			input.Flags &^= protocol.Persistent
+			input.Flags &^= protocol.Persistent | protocol.Immediate
 			l.check.isDue = true
 			l.sendMessage(input)
 		}
@@ -77,12 +77,14 @@ func (m *Machine) replayStateEntry(l *leg, entry transcript.Entry) bool {
 		return false
 	case !l.waitForProgress(transcript.Entry{Time: entry.Time, Message: protocol.Message{Flags: protocol.Submit}}, m.hasDiverged()):
 		return false
+	case input.Kind == protocol.KindDelta && m.replayPeerDelta(l, input):
 	default:
 		m.checkIdleState(l, entry)
 		l.replay.dueTime = max(l.replay.dueTime, m.now) + entry.Debt - l.replay.replayedTime
 		m.sendStateInput(l, input)
 		l.check.hasUnconfirmedDeltas = l.check.hasUnconfirmedDeltas || l.tier == protocol.Full && input.Kind == protocol.KindDelta
 	}
+	m.passMarker(l, entry)
 	return l.isFollower()
 }
 
@@ -104,6 +106,8 @@ func (m *Machine) observeIdleInput(input protocol.Message) {
 func (m *Machine) needsIdleCheck(l *leg, entry transcript.Entry) bool {
 	switch input := entry.Message; {
 	case !l.replay.isIdle():
+		return false
+	case input.Kind == protocol.KindQuota && m.getJointRole(l) != jointNone: // It does not wait for the peers.
 		return false
 	case l.tier != protocol.Full || input.IsStateMessage():
 		return len(l.replay.channels) == 0 && entry.Time >= m.voters.jobEndTime && !isFileAccess(input)
@@ -152,7 +156,7 @@ func (m *Machine) checkRestingState(l *leg) {
 
 // sendStateCheck does nothing after a handoff, since no delta describes the writes of a full machine.
 func (m *Machine) sendStateCheck(l *leg) {
-	if m.tier == protocol.Cheap && l.check.isDue && !l.hasHeadInput {
+	if m.tier == protocol.Cheap && l.check.isDue && !l.hasHeadInput && m.getJointRole(l) != jointParticipant {
 		l.check = checkState{pending: append(l.check.pending, true)}
 		l.sendMessage(protocol.NewStateCheck())
 	}

@@ -10,6 +10,7 @@ import (
 // Visit performs the machine's decisions about what its connection shares with others.
 // No method blocks or calls back into the machine.
 type Visit interface {
+	JointVisit
 	// GetStatus is called by each Advance. The caller calls that after the result has changed.
 	GetStatus() VisitStatus
 	// RefreshStatus sets VisitStatus.LacksQuorum until the visit's owners have answered again.
@@ -53,6 +54,7 @@ type VisitStatus struct {
 	IsSplit, MayReunite bool
 	// HasHiddenWrites is set if another connection has written on a third-party decoy, and HasUnloggedWrites if the log lacks that.
 	HasHiddenWrites, HasUnloggedWrites bool
+	Joint                              JointStatus
 }
 
 // transcriptTrigger hands off a session before it is pinned.
@@ -64,6 +66,7 @@ type visitState struct {
 	token   tokenState
 	hidden  hiddenWriteState
 	reunion reunionState
+	joint   jointState
 	// hasWritten is set by any write of a cheap primary.
 	hasWritten bool
 	// mayWriteLater is set once a command that may write has outlived its channel or its connection.
@@ -109,12 +112,15 @@ func (m *Machine) FollowVisit(now time.Duration) {
 	if m.tier == protocol.Full {
 		return
 	}
-	m.releaseFullFollowers()
-	// Only a replay without writes leaves the slot unchanged if it fails.
-	if m.visit.isStale = false; m.closeReason == "" && !m.visit.hasWritten && m.isHandoffPossible() {
-		m.openFollower(roleTarget)
+	m.visit.token = tokenState{phase: tokenReleased}
+	if !m.hasJointTarget() {
+		m.releaseFullFollowers()
+		// Only a replay without writes leaves the slot unchanged if it fails.
+		if m.visit.isStale, m.visit.joint.role = false, jointNone; m.closeReason == "" && !m.visit.hasWritten && m.isHandoffPossible() {
+			m.openFollower(roleTarget)
+		}
 	}
-	m.visit.isStale, m.visit.hasLastHold, m.visit.token = true, true, tokenState{phase: tokenReleased}
+	m.visit.isStale, m.visit.hasLastHold = true, true
 	m.yieldToSlot(visitTrigger)
 }
 
@@ -122,7 +128,7 @@ func (m *Machine) FollowVisit(now time.Duration) {
 func (m *Machine) UnfollowVisit() {
 	if m.visit.isStale && m.tier == protocol.Cheap && !m.visit.isOutdated {
 		m.releaseFullFollowers()
-		m.visit.isStale = false
+		m.visit.isStale, m.visit.joint.role = false, jointNone
 	}
 }
 

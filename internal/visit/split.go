@@ -31,7 +31,7 @@ func (s State) IsReunionPrevented() bool { return s.Anchor == severalWriters }
 func (m *Member) EndSplit() {
 	m.propose(func(state *State) {
 		if !state.HasSlot() {
-			state.IsSplit, state.Anchor = false, ""
+			state.IsSplit, state.Anchor, state.JointReplay = false, "", JointReplay{}
 		}
 	})
 }

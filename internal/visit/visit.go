@@ -88,7 +88,8 @@ type State struct {
 	// IsSplit is set once a connection has stayed on the cheap tier without the token, until Member.EndSplit.
 	IsSplit bool `json:"split,omitempty"`
 	// Anchor is the connection of a split visit that no replay can move to another's slot, or severalWriters.
-	Anchor string `json:"anchor,omitempty"`
+	Anchor      string      `json:"anchor,omitempty"`
+	JointReplay JointReplay `json:"joint_replay,omitzero"`
 	// Writer is the session that may have written in a slot since Archive, or severalWriters.
 	Writer string `json:"writer,omitempty"`
 	Pin    Pin    `json:"pin,omitzero"`

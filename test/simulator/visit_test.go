@@ -16,6 +16,8 @@ const peerPrefix = "peer"
 // modelVisit implements session.Visit. It has the owners' log and token, and a peer: the visit's other connections.
 type modelVisit struct {
 	*world
+	// JointVisit is nil, since the peer has no transcript.
+	session.JointVisit
 	requests, replies *link
 	// entries is the committed log, and status what the proxy has been told.
 	entries []session.LogEntry

@@ -35,7 +35,7 @@ type stateConn struct {
 // AddState makes conn, a shell session of s that answers barriers, handle deltas and state checks.
 // Its Read must run while a state check is written. addAccount is told each account that a delta creates.
 //
-// The first session of a new sandbox is alone in it, so each change that it does not expect is a difference.
+// The first session of a new sandbox is told all changes in it, so each one that it does not expect is a difference.
 func (s *Sandbox) AddState(conn protocol.Conn, binding protocol.Binding, addAccount func(user string)) protocol.Conn {
 	number := int(s.sessionCount.Add(1))
 	c := &stateConn{Conn: conn, needsBaseline: number == 1 && !s.isRestored, barrierAnswered: make(chan struct{}, 1), verdicts: make(chan protocol.Message, 1)}
@@ -97,8 +97,15 @@ func (c *stateConn) needsPreparation(input protocol.Message) bool {
 
 func (c *stateConn) prepareInput(input protocol.Message) error {
 	c.observeInput(input)
-	if err := c.state.sendBatch(); err != nil || !c.needsBaseline || !isCommand(input) {
+	if err := c.state.sendBatch(); err != nil || !isCommand(input) {
 		return err
+	}
+	return c.ensureBaseline()
+}
+
+func (c *stateConn) ensureBaseline() error {
+	if !c.needsBaseline {
+		return nil
 	}
 	c.needsBaseline = false
 	c.hasExpectation.Store(true)
@@ -120,6 +127,9 @@ func (c *stateConn) handleStateMessage(input protocol.Message) error {
 	c.hasExpectation.Store(true)
 	if input.Kind == protocol.KindStateCheck {
 		if err := c.waitForPrograms(); err != nil {
+			return err
+		}
+		if err := c.ensureBaseline(); err != nil { // Another session's replay may write before this one's first command.
 			return err
 		}
 	}

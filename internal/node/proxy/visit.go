@@ -115,6 +115,7 @@ func (c *connection) leaveVisit() {
 	case c.hasMoved.Load() && !member.GetStatus().IsFenced:
 		time.AfterFunc(successorTimeout, member.Leave)
 	default:
+		c.leaveJointReplay()
 		member.Leave()
 	}
 }

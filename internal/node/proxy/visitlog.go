@@ -28,6 +28,7 @@ func (e *effects) GetStatus() session.VisitStatus {
 		Version: status.Version, QueuedSize: status.QueuedBytes, RemainingSize: status.RemainingBytes,
 		IsTokenUnconfirmed: !status.HasToken, LacksQuorum: !status.HasQuorum, IsContended: status.IsContended, IsSplit: status.IsSplit, MayReunite: status.MayReunite(sessionID),
 		HasHiddenWrites: status.Pin.HasOtherWriter(sessionID), HasUnloggedWrites: status.Pin.PreventsHandoff(sessionID) && !status.HasSlot(),
+		Joint: getJointStatus(status.State, sessionID),
 	}
 }
 

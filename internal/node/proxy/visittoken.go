@@ -46,6 +46,9 @@ func (r *relay) followVisitLocked(now time.Duration) {
 		v.member.RemoveSlot(status.Slot, false) // A lost proxy has begun a handoff after the session's checkpoint.
 	default:
 		v.followedSlot, v.nextLegSlot = status.Slot, status.Slot
+		if status.JointReplay.Slot == status.Slot {
+			v.member.MarkShared(status.Slot)
+		}
 		r.machine.FollowVisit(now)
 		v.nextLegSlot = visit.Slot{}
 	}
@@ -78,6 +81,11 @@ func (e *effects) ReleaseToken(kind session.ReleaseKind) {
 	}
 	if kind == session.ReleaseAsPinned {
 		v.member.PreventReunion()
+	}
+	if sessionID := e.binding.SessionID; kind == session.ReleaseAsReader || kind == session.ReleaseAsWriter {
+		v.member.ChangeJointReplay(func(replay *visit.JointReplay) { replay.Begin(sessionID, visit.Slot{}) })
+	} else {
+		e.leaveJointReplay()
 	}
 	v.hasToken = false
 	v.member.Release()
