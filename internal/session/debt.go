@@ -21,6 +21,8 @@ const (
 	parallelSpeedup = 4
 	// paymentStep is the least debt that falls due at once: that of about 256 KiB.
 	paymentStep = 1500 * time.Microsecond
+	// pasteTimeout is how long a pasted line waits for its Enter key, which saves the slot a wakeup.
+	pasteTimeout = 10 * time.Millisecond
 	// slowReplyTime is added to the idle timeout of a session that waits for a reply.
 	slowReplyTime = 100 * time.Millisecond
 	// Under overload no handoff is unnoticed, and debts grow with the latencies. A replay then starts
@@ -51,6 +53,8 @@ type debtState struct {
 	cost time.Duration
 	// replyTime is that of the last delivered output other than echo.
 	replyTime time.Duration
+	// pasteTime is when several keys have arrived at once since then, or 0.
+	pasteTime time.Duration
 	// isParallel is set if the last command was independent, and hasTrigger once the forecast has been told of one.
 	isParallel, hasTrigger bool
 }
@@ -65,9 +69,13 @@ func (d *debtState) newStep(isAnswered bool) forecast.Step {
 
 // observeInput precedes the dispatch of input. isRequest is set within a file transfer.
 func (d *debtState) observeInput(input protocol.Message, isAnswered, isRequest bool) {
+	if isKeystroke(input) && len(input.Data) > 1 && d.phase == debtIdle && d.allowance.Debt > 0 {
+		d.phase, d.pasteTime = debtDeferred, d.now
+	}
 	if !isTimed(input) || isKeystroke(input) {
 		return
 	}
+	d.pasteTime = 0
 	step := d.newStep(isAnswered)
 	step.IsCommand = input.Has(protocol.Submit) && !input.Has(protocol.Continue) && !isRequest
 	if d.allowance = d.forecast.ObserveInput(input, step); d.phase == debtIdle {
@@ -124,6 +132,9 @@ func (d *debtState) advanceDue(activityTime time.Duration, isAnswered bool) {
 	if d.phase == debtDeferred && d.allowance.IdleTimeout != forecast.NoTimeout {
 		// Keys do not postpone it, since they are the think time.
 		idleTime := d.replyTime + d.allowance.IdleTimeout
+		if d.pasteTime > 0 {
+			idleTime = d.pasteTime + pasteTimeout
+		}
 		if !isAnswered {
 			idleTime = activityTime + d.allowance.IdleTimeout + slowReplyTime
 		}

@@ -43,6 +43,21 @@ func TestReplayStartsWhenTheSessionStaysAfterItsLastCommand(t *testing.T) {
 	h.expectEffects("claim 1", "send 1 survey")
 }
 
+func TestPastedLineWaitsForItsEnterKey(t *testing.T) {
+	h := newDeferringHarness(t)
+	h.runExchange("last", "a")
+	h.advanceClock(testIdleTimeout)
+	h.openLeg(1)
+	h.sendReply(1, "a")
+	h.expectEffects("open 1 full", "send 1 last")
+	h.sendInput("text", protocol.Interactive)
+	h.advanceClock(pasteTimeout - 1)
+	h.expectEffects("send 0 text")
+	h.advanceClock(1)
+	h.sendInput("k", protocol.Interactive)
+	h.expectEffects("send 1 text", "send 0 k", "send 1 k")
+}
+
 func TestReplayOfABackgroundJobIsNotDeferred(t *testing.T) {
 	h := newDeferringHarness(t)
 	h.submitCommand("job 1m")

@@ -41,18 +41,21 @@ var processObserver = regexp.MustCompile(`\b(ps|pgrep|pidof|netstat|ss|sleep|wai
 
 // IsIndependent reports whether input starts a read-only command whose output is the same beside other such commands.
 func IsIndependent(input protocol.Message) bool {
-	return input.Kind == shell.KindExec && !processObserver.MatchString(input.Command) && isReadOnlyLine(input.Command)
+	return input.Kind == shell.KindExec && isReadOnlyScript(input.Command) && !processObserver.MatchString(input.Command)
+}
+
+func isReadOnlyScript(script string) bool {
+	file := parseLine(script)
+	if file == nil {
+		return false
+	}
+	effects := inspectSyntax(script, file)
+	return !effects.isUnknown && !effects.writesFile
 }
 
 func isReadOnlyLine(line string) bool {
 	continuesPipeline := strings.HasSuffix(strings.TrimSpace(line), "|") // The next line may be "sh".
 	return !continuesPipeline && slices.ContainsFunc(compoundContexts, func(context [2]string) bool {
-		completed := context[0] + line + context[1]
-		file := parseLine(completed)
-		if file == nil {
-			return false
-		}
-		effects := inspectSyntax(completed, file)
-		return !effects.isUnknown && !effects.writesFile
+		return isReadOnlyScript(context[0] + line + context[1])
 	})
 }

@@ -11,7 +11,7 @@ const (
 	// windowSize is about the number of samples that an estimate spans.
 	windowSize = 64
 	// priorWeight is the number of samples from which an estimate needs no prior.
-	priorWeight = 6
+	priorWeight = 16
 )
 
 // thinkTimes is a log-normal distribution that is fitted to recent samples.
