@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"decoysplice/internal/analysis/index"
@@ -24,6 +25,9 @@ import (
 
 // ManifestName is that of the member which `sha256sum --check` takes.
 const ManifestName = "SHA256SUMS"
+
+// spoolSessionCount is the number of sessions that are read from the log together.
+const spoolSessionCount = 256
 
 // visitArchive writes a ZIP file and its manifest. No member's name holds attackers' text.
 type visitArchive struct {
@@ -48,7 +52,15 @@ func WriteVisitBundle(ctx context.Context, output io.Writer, x *index.Index, id 
 		return err
 	}
 	defer os.RemoveAll(a.sampleDirectory)
-	err = x.ListSessions(ctx, filter, func(summary index.Summary) error { return a.addSession(ctx, summary, openSession(summary)) })
+	err = x.ListSessions(ctx, filter, func(summary index.Summary) error {
+		a.page.Sessions = append(a.page.Sessions, summary)
+		return nil
+	})
+	for group := range slices.Chunk(a.page.Sessions, spoolSessionCount) {
+		if err == nil {
+			err = a.addSessions(ctx, group, openSession)
+		}
+	}
 	if err == nil {
 		err = a.addSamples()
 	}
@@ -84,8 +96,27 @@ func (a *visitArchive) noteIncomplete(name string, err error) error {
 	return nil
 }
 
-func (a *visitArchive) addSession(ctx context.Context, summary index.Summary, session view.Session) error {
-	a.page.Sessions = append(a.page.Sessions, summary)
+func (a *visitArchive) addSessions(ctx context.Context, summaries []index.Summary, openSession func(index.Summary) view.Session) error {
+	var ids []record.SessionID
+	for _, summary := range summaries {
+		ids = append(ids, summary.ID)
+	}
+	spool, err := view.NewSpool(ctx, openSession(summaries[0]).Log, ids)
+	if err != nil {
+		return err
+	}
+	defer spool.Close()
+	for _, summary := range summaries {
+		session := openSession(summary)
+		session.Log = spool
+		if err := a.addSession(ctx, session); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *visitArchive) addSession(ctx context.Context, session view.Session) error {
 	for _, member := range []struct {
 		name  string
 		write func(io.Writer) error
@@ -98,7 +129,7 @@ func (a *visitArchive) addSession(ctx context.Context, summary index.Summary, se
 		{"session.pcapng", func(output io.Writer) error { return WritePcapng(ctx, output, session) }},
 		{"wire.bin", func(output io.Writer) error { return WriteWire(ctx, output, session) }},
 	} {
-		if err := a.addMember("sessions/"+summary.ID.String()+"/"+member.name, member.write); err != nil {
+		if err := a.addMember("sessions/"+session.ID.String()+"/"+member.name, member.write); err != nil {
 			return err
 		}
 	}

@@ -1,7 +1,8 @@
 package index
 
 import (
-	"cmp"
+	"bytes"
+	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"decoysplice/internal/analysis/template"
+	"decoysplice/internal/capture/record"
 )
 
 const (
@@ -80,15 +82,22 @@ func (t *transaction) saveTemplate(state *sessionState, activity Activity) {
 	}
 }
 
-// listTemplates returns the texts of set in the order of their first use.
-func (t *transaction) listTemplates(set templateSet) (texts []string) {
-	compareSequences := func(a, b templateSet) int { return cmp.Compare(string(a[8:]), string(b[8:])) }
-	for _, use := range slices.SortedStableFunc(slices.Chunk(set, templateUseSize), compareSequences) {
-		var text string
-		t.scanRow(`SELECT text FROM templates WHERE hash = ?`, []any{int64(use.getHash(0))}, &text)
+// listTemplates returns the protocol of the session id, and its templates in the order of their first use. It adds their texts to cache.
+func (t *transaction) listTemplates(id record.SessionID, cache map[uint64]string) (protocolName string, texts []string) {
+	var encoded string
+	t.scanRow(`SELECT state ->> 'protocol', state ->> 'templates' FROM sessions WHERE id = ?`, []any{id[:]}, &protocolName, &encoded)
+	set, err := base64.StdEncoding.DecodeString(encoded)
+	t.checkError(err)
+	compareSequences := func(a, b templateSet) int { return bytes.Compare(a[8:], b[8:]) }
+	for _, use := range slices.SortedStableFunc(slices.Chunk(templateSet(set), templateUseSize), compareSequences) {
+		text, isCached := cache[use.getHash(0)]
+		if !isCached {
+			t.scanRow(`SELECT text FROM templates WHERE hash = ?`, []any{int64(use.getHash(0))}, &text)
+			cache[use.getHash(0)] = text
+		}
 		texts = append(texts, text)
 	}
-	return texts
+	return protocolName, texts
 }
 
 func matchCampaign(f *Filter, value string) error {
@@ -104,14 +113,11 @@ func matchCampaign(f *Filter, value string) error {
 	return err
 }
 
-func scanCampaigns(m *matcher, block int64, visit func(fieldValue, memberSet)) {
-	withCommands, offsetsByKey := m.transaction.loadMembers(block, newTerm(termHasCommands, "")), map[campaignKey][]byte{}
-	m.transaction.scanEntries(block, &withCommands, func(offset uint16, current entry) {
-		offsetsByKey[current.campaign] = binary.LittleEndian.AppendUint16(offsetsByKey[current.campaign], offset)
-	})
-	for key, offsets := range offsetsByKey {
-		var members memberSet
-		members.addOffsets(offsets)
-		visit(fieldValue{text: key.String()}, members)
+func scanCampaigns(m *matcher, block int64, selected *memberSet, addCount func(fieldValue, int)) {
+	counts := map[campaignKey]int{}
+	m.transaction.scanEntries(block, selected, func(_ uint16, current entry) { counts[current.campaign]++ })
+	delete(counts, 0)
+	for key, count := range counts {
+		addCount(fieldValue{text: key.String()}, count)
 	}
 }

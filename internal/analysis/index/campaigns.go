@@ -1,10 +1,10 @@
 package index
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"maps"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -125,13 +125,13 @@ func (t *transaction) describeCampaigns(filter Filter, tallies []*campaignTally)
 		})
 		t.scanFileUses(current.block, &listed, func(hash [32]byte, offset uint16) { detailsByOffset[offset].payloads[formatHash(hash)]++ })
 	})
-	campaigns := make([]Campaign, 0, len(tallies))
+	campaigns, templateCache := make([]Campaign, 0, len(tallies)), map[uint64]string{}
 	for _, tally := range tallies {
 		found := detailsByKey[tally.key]
-		example, _ := t.findSession(tally.last)
+		protocolName, commands := t.listTemplates(tally.last, templateCache)
 		campaign := Campaign{
-			Key: tally.key.String(), Protocol: example.Protocol, Occurrence: tally.getOccurrence(), OpenCount: tally.openCount, SourceCount: len(found.sources),
-			Sources: rankSources(found.sources), PayloadCount: len(found.payloads), Payloads: []PayloadUse{}, Commands: t.listTemplates(example.Templates),
+			Key: tally.key.String(), Protocol: protocolName, Occurrence: tally.getOccurrence(), OpenCount: tally.openCount, SourceCount: len(found.sources),
+			Sources: rankSources(found.sources), PayloadCount: len(found.payloads), Payloads: []PayloadUse{}, Commands: commands,
 		}
 		for _, ranked := range mergeCounts(nil, found.payloads, maxDetailCount) {
 			campaign.Payloads = append(campaign.Payloads, PayloadUse{Content: t.findContent(ranked.Value), SessionCount: ranked.SessionCount})
@@ -141,10 +141,19 @@ func (t *transaction) describeCampaigns(filter Filter, tallies []*campaignTally)
 	return campaigns
 }
 
-func rankSources(counts map[[16]byte]int) []RankedValue {
-	values := make(map[fieldValue]int, len(counts))
-	for source, count := range counts {
-		values[fieldValue{text: netip.AddrFrom16(source).Unmap().String()}] = count
+func rankSources(counts map[[16]byte]int) (ranked []RankedValue) {
+	type countedSource struct {
+		source [16]byte
+		count  int
 	}
-	return mergeCounts(nil, values, maxDetailCount)
+	var largest []countedSource
+	for source, count := range counts {
+		largest = insertLimited(largest, countedSource{source, count}, maxDetailCount, func(a, b countedSource) int {
+			return cmp.Or(b.count-a.count, bytes.Compare(a.source[:], b.source[:]))
+		})
+	}
+	for _, current := range largest {
+		ranked = append(ranked, RankedValue{Value: decodeSource(current.source).String(), SessionCount: current.count})
+	}
+	return ranked
 }

@@ -101,13 +101,17 @@ func (f *Filter) findPairTerm(kind termKind, digest textDigest) (pair term, ok b
 
 // scanCredentials counts a value in the sessions that the filter would select with it.
 func scanCredentials(kind termKind) fieldScanner {
-	return func(m *matcher, block int64, visit func(fieldValue, memberSet)) {
+	return func(m *matcher, block int64, selected *memberSet, addCount func(fieldValue, int)) {
 		_, needsPair := m.findPairTerm(kind, textDigest{})
-		scanTerms(kind, decodeText)(m, block, func(value fieldValue, members memberSet) {
+		scanTerms(kind, decodeText)(m, block, selected, func(value fieldValue, count int) {
 			if needsPair {
-				members = m.findPairMembers(block, kind, value)
+				members := m.findPairMembers(block, kind, value)
+				members.intersectMembers(selected, false)
+				count = members.countMembers()
 			}
-			visit(value, members)
+			if count > 0 {
+				addCount(value, count)
+			}
 		})
 	}
 }

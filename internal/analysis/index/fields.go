@@ -16,15 +16,15 @@ type fieldValue struct {
 	isDigest bool
 }
 
-// A fieldScanner calls visit once for each value in block, with the sessions that have it.
-type fieldScanner func(m *matcher, block int64, visit func(fieldValue, memberSet))
+// A fieldScanner counts, for each value in block, the selected sessions that have it.
+type fieldScanner func(m *matcher, block int64, selected *memberSet, addCount func(fieldValue, int))
 
 // visitField has no fieldScanner, because a visit spans blocks.
 const visitField = "visit"
 
 // fieldScanners has names of Criteria as keys.
 var fieldScanners = map[string]fieldScanner{
-	"source": scanTerms(termSource, decodeAddress), "target": scanTerms(termTarget, decodeAddress),
+	"source": scanSources, "target": scanTerms(termTarget, decodeAddress),
 	"port": scanTerms(termPort, decodeText), "protocol": scanTerms(termProtocol, decodeText),
 	"user": scanCredentials(termUser), "password": scanCredentials(termPassword),
 	"command": scanCommands, "file-hash": scanTerms(termFile, decodeFileHash), "upload-hash": scanTerms(termUpload, decodeFileHash),
@@ -45,14 +45,33 @@ func CheckRankedField(field string) error {
 }
 
 func scanTerms(kind termKind, decodeValue func([]byte) (fieldValue, bool)) fieldScanner {
-	return func(m *matcher, block int64, visit func(fieldValue, memberSet)) {
+	return func(m *matcher, block int64, selected *memberSet, addCount func(fieldValue, int)) {
 		m.transaction.scanPostings(block, kind, func(stored, encoded []byte) {
-			if value, ok := decodeValue(stored); ok {
-				var members memberSet
-				members.addEncoded(encoded)
-				visit(value, members)
+			if count := selected.countEncoded(encoded); count > 0 {
+				if value, ok := decodeValue(stored); ok {
+					addCount(value, count)
+				}
 			}
 		})
+	}
+}
+
+// countSources reads entries, which takes fewer rows than the postings of addresses.
+func (t *transaction) countSources(block int64, selected *memberSet) map[[16]byte]int {
+	counts := make(map[[16]byte]int, selected.countMembers()/2)
+	t.scanEntries(block, selected, func(_ uint16, session entry) {
+		if session.machine != 0 {
+			counts[session.source]++
+		}
+	})
+	return counts
+}
+
+func decodeSource(source [16]byte) netip.Addr { return netip.AddrFrom16(source).Unmap() }
+
+func scanSources(m *matcher, block int64, selected *memberSet, addCount func(fieldValue, int)) {
+	for source, count := range m.transaction.countSources(block, selected) {
+		addCount(fieldValue{text: decodeSource(source).String()}, count)
 	}
 }
 
@@ -70,26 +89,6 @@ func decodeAddress(stored []byte) (fieldValue, bool) {
 	return fieldValue{text: address.String()}, stored[0] == stored[1]
 }
 
-func scanCommands(m *matcher, block int64, visit func(fieldValue, memberSet)) {
-	var encoded []byte
-	commands := offsetLists{}
-	m.transaction.scanRows(`SELECT commands FROM command_groups WHERE block = ?`, []any{block}, []any{&encoded}, func() {
-		for command, offsets := range decodeCommandGroup(encoded) {
-			prefix := string(command[:min(len(command), maxSummaryTextSize)])
-			commands[prefix] = append(commands[prefix], offsets...)
-		}
-	})
-	commands.visitValues(visit)
-}
-
 func decodeFileHash(stored []byte) (fieldValue, bool) {
 	return fieldValue{text: hex.EncodeToString(stored)}, len(stored) == sha256.Size
-}
-
-func (l offsetLists) visitValues(visit func(fieldValue, memberSet)) {
-	for text, offsets := range l {
-		var members memberSet
-		members.addOffsets(offsets)
-		visit(fieldValue{text: text}, members)
-	}
 }

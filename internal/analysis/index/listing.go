@@ -65,3 +65,12 @@ func (l Listing) compareCounts(a, b int) int {
 func applyLimit[Element any](sorted []Element, limit int) []Element {
 	return sorted[:min(len(sorted), cmp.Or(limit, len(sorted)))]
 }
+
+// insertLimited adds an element to sorted, and keeps the first limit ones.
+func insertLimited[Element any](sorted []Element, added Element, limit int, compare func(a, b Element) int) []Element {
+	if len(sorted) >= limit && (limit == 0 || compare(added, sorted[limit-1]) >= 0) {
+		return sorted
+	}
+	index, _ := slices.BinarySearchFunc(sorted, added, compare)
+	return slices.Insert(sorted, index, added)[:min(len(sorted)+1, limit)]
+}

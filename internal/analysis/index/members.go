@@ -33,19 +33,25 @@ func (s *memberSet) hasOffset(offset uint16) bool {
 	return s[offset%blockSize/64]&(1<<(offset%64)) != 0
 }
 
-// hasAnyOffset takes a value of offsetLists.
-func (s *memberSet) hasAnyOffset(encoded []byte) bool {
+// countOffsets returns how many elements of a value of offsetLists are in s.
+func (s *memberSet) countOffsets(encoded []byte) (count int) {
 	for ; len(encoded) >= 2; encoded = encoded[2:] {
 		if s.hasOffset(binary.LittleEndian.Uint16(encoded)) {
-			return true
+			count++
 		}
 	}
-	return false
+	return count
 }
 
-// hasAnyEncoded may report true for a bitmap that has no member of s.
-func (s *memberSet) hasAnyEncoded(encoded []byte) bool {
-	return len(encoded) == bitmapSize || s.hasAnyOffset(encoded)
+// countEncoded returns the size of the intersection with an encoded memberSet.
+func (s *memberSet) countEncoded(encoded []byte) (count int) {
+	if len(encoded) != bitmapSize {
+		return s.countOffsets(encoded)
+	}
+	for index, word := range s {
+		count += bits.OnesCount64(word & binary.LittleEndian.Uint64(encoded[8*index:]))
+	}
+	return count
 }
 
 // decodeOffsets lists the members of an encoded memberSet.

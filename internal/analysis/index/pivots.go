@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"net/netip"
 	"slices"
 	"strings"
 
@@ -131,18 +130,22 @@ func (x *Index) loadGeography() (*geography.Database, error) {
 	return x.geography, x.geographyErr
 }
 
-// scanLocations calls visit for each source address of block. Locations are not stored, so that a newer file needs no rebuild.
-func (t *transaction) scanLocations(block int64, visit func(location geography.Location, encoded []byte)) {
-	database, err := t.index.loadGeography()
-	if !t.checkError(err) {
-		return
+// locateSource is not stored in the index, so that a newer file needs no rebuild.
+func (t *transaction) locateSource(source [16]byte) geography.Location {
+	const maxCacheSize = 1 << 19
+	location := t.locations[source]
+	if location == nil {
+		database, err := t.index.loadGeography()
+		if !t.checkError(err) {
+			return geography.Location{}
+		}
+		if len(t.locations)%maxCacheSize == 0 {
+			t.locations = map[[16]byte]*geography.Location{}
+		}
+		location = new(database.Locate(decodeSource(source)))
+		t.locations[source] = location
 	}
-	for _, size := range []byte{4, 16} {
-		t.scanTermRange(block, newTerm(termSource, string([]byte{size, size})), newTerm(termSource, string([]byte{size, size + 1})), func(stored, encoded []byte) {
-			address, _ := netip.AddrFromSlice(stored[2:])
-			visit(database.Locate(address), encoded)
-		})
-	}
+	return *location
 }
 
 func getASN(location geography.Location) Pivot {
@@ -154,10 +157,10 @@ func getCountry(location geography.Location) Pivot { return Pivot{Value: locatio
 func matchLocation(parseValue func(string) (string, error), getValue func(geography.Location) Pivot) func(*Filter, string) error {
 	return func(f *Filter, value string) error {
 		expected, err := parseValue(value)
-		f.addSelector(func(t *transaction, block int64, _ *memberSet) (members memberSet) {
-			t.scanLocations(block, func(location geography.Location, encoded []byte) {
-				if getValue(location).Value == expected {
-					members.addEncoded(encoded)
+		f.addSelector(func(t *transaction, block int64, candidates *memberSet) (members memberSet) {
+			t.scanEntries(block, candidates, func(offset uint16, session entry) {
+				if getValue(t.locateSource(session.source)).Value == expected {
+					members.addOffset(offset)
 				}
 			})
 			return members
@@ -168,20 +171,12 @@ func matchLocation(parseValue func(string) (string, error), getValue func(geogra
 }
 
 func scanLocationField(getValue func(geography.Location) Pivot) fieldScanner {
-	return func(m *matcher, block int64, visit func(fieldValue, memberSet)) {
-		membersByText := map[string]*memberSet{}
-		m.transaction.scanLocations(block, func(location geography.Location, encoded []byte) {
-			value := getValue(location)
-			if membersByText[value.Value] == nil {
-				membersByText[value.Value] = &memberSet{}
-			}
-			if membersByText[value.Value].addEncoded(encoded); value.Label != "" {
+	return func(m *matcher, block int64, selected *memberSet, addCount func(fieldValue, int)) {
+		for source, count := range m.transaction.countSources(block, selected) {
+			if value := getValue(m.transaction.locateSource(source)); value.Value != "" {
+				addCount(fieldValue{text: value.Value}, count)
 				m.transaction.labels[value.Value] = value.Label
 			}
-		})
-		delete(membersByText, "")
-		for text, members := range membersByText {
-			visit(fieldValue{text: text}, *members)
 		}
 	}
 }

@@ -52,11 +52,14 @@ func (x *Index) RankValues(ctx context.Context, filter Filter, field string, lim
 		return Ranking{}, err
 	}
 	err = x.runRead(ctx, func(t *transaction) {
-		if field == visitField {
+		switch field {
+		case visitField:
 			ranking = t.rankVisits(filter, limit)
-			return
+		case "command":
+			ranking = t.rankCommands(filter, limit)
+		default:
+			ranking = t.rankValues(filter, fieldScanners[field], limit, maxRankingSize)
 		}
-		ranking = t.rankValues(filter, fieldScanners[field], limit, maxRankingSize)
 		for index, ranked := range ranking.Values {
 			resolved := t.resolveDigest(fieldValue{text: ranked.Value, isDigest: ranked.IsDigest})
 			ranking.Values[index] = RankedValue{Value: resolved.text, IsDigest: resolved.isDigest, SessionCount: ranked.SessionCount, Label: t.labels[ranked.Value]}
@@ -70,7 +73,8 @@ func (x *Index) RankValues(ctx context.Context, filter Filter, field string, lim
 func (t *transaction) rankValues(filter Filter, scanField fieldScanner, limit, maxSize int) Ranking {
 	counts, size, totalSize, maxLostCount := make(map[fieldValue]int), 0, 0, 0
 	sessionCount := t.countValues(filter, scanField, func(value fieldValue, count int) {
-		if counts[value] += count; counts[value] == count {
+		previousCount := len(counts)
+		if counts[value] += count; len(counts) > previousCount {
 			size += rankedValueOverhead + len(value.text)
 			totalSize += rankedValueOverhead + len(value.text)
 		}
@@ -105,13 +109,26 @@ func (t *transaction) rankValues(filter Filter, scanField fieldScanner, limit, m
 
 // mergeCounts returns the limit most frequent of values and counts, which are disjoint.
 func mergeCounts(values []RankedValue, counts map[fieldValue]int, limit int) []RankedValue {
-	for value, count := range counts {
-		values = append(values, RankedValue{Value: value.text, IsDigest: value.isDigest, SessionCount: count})
-	}
-	slices.SortFunc(values, func(a, b RankedValue) int {
+	compareValues := func(a, b RankedValue) int {
 		return cmp.Or(b.SessionCount-a.SessionCount, strings.Compare(a.Value, b.Value))
-	})
-	return values[:min(len(values), limit)]
+	}
+	// Sorting whenever the list has doubled keeps the time linear for a small limit.
+	sortValues := func() {
+		slices.SortFunc(values, compareValues)
+		values = values[:min(len(values), limit)]
+	}
+	var minCount int
+	for value, count := range counts {
+		if count < minCount {
+			continue
+		}
+		if values = append(values, RankedValue{Value: value.text, IsDigest: value.isDigest, SessionCount: count}); limit > 0 && len(values) > 2*limit {
+			sortValues()
+			minCount = values[limit-1].SessionCount
+		}
+	}
+	sortValues()
+	return values
 }
 
 // pruneCounts deletes the rarest values until size is at most targetSize.
@@ -133,12 +150,7 @@ func pruneCounts(counts map[fieldValue]int, size, targetSize int) (remainingSize
 func (t *transaction) countValues(filter Filter, scanField fieldScanner, addCount func(fieldValue, int)) (sessionCount int) {
 	t.visitBlocks(filter, func(m *matcher, current blockRange, selected *memberSet) {
 		sessionCount += selected.countMembers()
-		scanField(m, current.block, func(value fieldValue, members memberSet) {
-			members.intersectMembers(selected, false)
-			if count := members.countMembers(); count > 0 {
-				addCount(value, count)
-			}
-		})
+		scanField(m, current.block, selected, addCount)
 	})
 	return sessionCount
 }

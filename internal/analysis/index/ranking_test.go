@@ -50,6 +50,9 @@ func TestRankingAgreesWithAScan(t *testing.T) {
 	}
 	testenv.RequireNoError(t, x.runRead(t.Context(), func(tx *transaction) {
 		for _, limit := range []int{0, 6, 40} {
+			if sketched := tx.rankCommands(Filter{}, limit).Values; !slices.Equal(sketched, tx.rankValues(Filter{}, scanCommands, limit, maxRankingSize).Values) {
+				t.Errorf("with limit %d, the sketch changes the ranking to %v", limit, sketched)
+			}
 			whole, pruned := tx.rankValues(Filter{}, scanCommands, limit, maxRankingSize).Values, tx.rankValues(Filter{}, scanCommands, limit, 4096).Values
 			if !slices.Equal(pruned, whole) {
 				t.Errorf("at its memory limit the ranking is %v, expected %v", pruned, whole)

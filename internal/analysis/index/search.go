@@ -72,7 +72,7 @@ func (x *Index) Search(ctx context.Context, filter Filter, page Page) ([]Summary
 // that start with the session first or after it.
 func (x *Index) CountSessions(ctx context.Context, filter Filter, first record.SessionID) (totalCount, newerCount int, err error) {
 	countSessions := func(t *transaction) int {
-		return t.countValues(filter, func(*matcher, int64, func(fieldValue, memberSet)) {}, nil)
+		return t.countValues(filter, func(*matcher, int64, *memberSet, func(fieldValue, int)) {}, nil)
 	}
 	err = x.runRead(ctx, func(t *transaction) {
 		totalCount = countSessions(t)

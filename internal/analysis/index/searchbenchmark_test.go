@@ -3,6 +3,7 @@ package index
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -49,7 +50,15 @@ func BenchmarkSearchOfAMillion(b *testing.B) {
 	info, err := os.Stat(filepath.Join(x.directory, databaseName))
 	testenv.RequireNoError(b, err)
 	b.Logf("indexed in %s, to %d MB", time.Since(startTime), info.Size()/1e6)
-	for _, field := range ListRankedFields() {
+	for name, listing := range map[string]Listing{"largest": {Order: OrderLargest, Limit: 50}, "new": {NewSince: trafficStart.Add(5 * time.Minute), Order: OrderRarest, Limit: 50}} {
+		b.Run("campaigns="+name, func(b *testing.B) {
+			for b.Loop() {
+				_, _, err := x.ListCampaigns(b.Context(), Filter{}, listing)
+				testenv.RequireNoError(b, err)
+			}
+		})
+	}
+	for _, field := range slices.DeleteFunc(ListRankedFields(), func(field string) bool { return field == "asn" || field == "country" }) {
 		b.Run("top="+field, func(b *testing.B) {
 			for b.Loop() {
 				_, err := x.RankValues(b.Context(), Filter{}, field, 20)
@@ -65,6 +74,7 @@ func BenchmarkSearchOfAMillion(b *testing.B) {
 		"command=wget", "command=w", "command=" + uniqueCommand, "command=xmrig", "command=wget&protocol=mysql",
 		"command=chmod +x&outcome=aborted&source=198.18.1.0/24", "command=e&outcome=aborted&state=open",
 		"command=uname -s -m", "command=/tmp/proc", "command=ls -lh $(which ls -lh", "command=~", "command= ~",
+		`command-regex=\d{9}z?\s{3}`, `password-regex=^x\d`, "campaign=0123456789abcdef", "exclude=command=wget&exclude=user=admin",
 		"command=uname -s -m&source=198.18.0.0/17&target=203.0.113.0/25&port=22&user=root&password=secret&outcome=none&state=closed",
 	} {
 		b.Run(strings.ReplaceAll(query, "/", "_"), func(b *testing.B) {

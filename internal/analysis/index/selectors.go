@@ -79,7 +79,7 @@ func matchPattern(kind termKind) func(*Filter, string) error {
 		}
 		f.addSelector(func(t *transaction, block int64, candidates *memberSet) (members memberSet) {
 			t.scanPostings(block, kind, func(stored, encoded []byte) {
-				if !candidates.hasAnyEncoded(encoded) {
+				if candidates.countEncoded(encoded) == 0 {
 					return
 				}
 				value, _ := decodeText(stored)
@@ -106,7 +106,7 @@ func matchCommandPattern(f *Filter, pattern string) error {
 			workers.Go(func() error {
 				var found memberSet
 				for command, offsets := range decodeCommandGroup(group) {
-					if candidates.hasAnyOffset(offsets) && expression.MatchString(unsafe.String(unsafe.SliceData(command), len(command))) {
+					if candidates.countOffsets(offsets) > 0 && expression.MatchString(unsafe.String(unsafe.SliceData(command), len(command))) {
 						found.addOffsets(offsets)
 					}
 				}

@@ -80,13 +80,9 @@ func (t *transaction) loadMembers(block int64, held term) (members memberSet) {
 
 // scanPostings calls visit for each term of kind in block, with its value and members. It must not retain them.
 func (t *transaction) scanPostings(block int64, kind termKind, visit func(value, encoded []byte)) {
-	t.scanTermRange(block, newTerm(kind, ""), newTerm(kind+1, ""), visit)
-}
-
-func (t *transaction) scanTermRange(block int64, start, end term, visit func(value, encoded []byte)) {
 	var stored, encoded sql.RawBytes
 	t.scanRows(`SELECT term, members FROM postings WHERE block = ? AND term >= ? AND term < ?`,
-		[]any{block, []byte(start), []byte(end)}, []any{&stored, &encoded}, func() { visit(stored[1:], encoded) })
+		[]any{block, []byte{byte(kind)}, []byte{byte(kind + 1)}}, []any{&stored, &encoded}, func() { visit(stored[1:], encoded) })
 }
 
 type postingKey struct {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 
+	"decoysplice/internal/analysis/geography"
 	"decoysplice/internal/base/exactjson"
 	"decoysplice/internal/capture/record"
 )
@@ -37,6 +38,8 @@ type transaction struct {
 	savedTexts map[savedText]bool
 	// labels describes the values that a fieldScanner has found.
 	labels map[string]string
+	// locations caches the results of locateSource.
+	locations map[[16]byte]*geography.Location
 	// readProcessed returns the activities of sessions that earlier transactions have received.
 	readProcessed func([]record.SessionID) ([]Activity, error)
 }

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -159,13 +160,7 @@ func (c *visitCounter) finishChains(isFinished func(*visitChain) bool) {
 }
 
 func (c *visitCounter) finishChain(chain visitChain) {
-	index, _ := slices.BinarySearchFunc(c.largest, chain, func(a, b visitChain) int {
-		if a.sessionCount != b.sessionCount {
-			return b.sessionCount - a.sessionCount
-		}
-		return a.name.Compare(b.name)
-	})
-	if chain.sessionCount > 0 && index < c.limit {
-		c.largest = slices.Insert(c.largest, index, chain)[:min(len(c.largest)+1, c.limit)]
+	if chain.sessionCount > 0 {
+		c.largest = insertLimited(c.largest, chain, c.limit, func(a, b visitChain) int { return cmp.Or(b.sessionCount-a.sessionCount, a.name.Compare(b.name)) })
 	}
 }

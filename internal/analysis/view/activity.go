@@ -11,9 +11,13 @@ import (
 	"decoysplice/internal/protocol/event"
 )
 
+func newReportFilter(ids ...record.SessionID) record.Filter {
+	return record.Filter{Sessions: ids, BySubject: true, Types: []record.Type{record.Event}}
+}
+
 // ReadAgentEvents calls visit for the events that decoys have reported about the session.
 func (s Session) ReadAgentEvents(ctx context.Context, visit func(record.Record, event.Event) error) error {
-	return s.Log.Read(ctx, record.Filter{Sessions: []record.SessionID{s.ID}, BySubject: true, Types: []record.Type{record.Event}}, func(entry reader.Entry) error {
+	return s.Log.Read(ctx, newReportFilter(s.ID), func(entry reader.Entry) error {
 		details, _ := entry.DecodeEvent() // An agent logs only valid events.
 		if s.IsHidden != nil && s.IsHidden(details) {
 			return nil

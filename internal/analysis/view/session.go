@@ -16,7 +16,7 @@ import (
 
 // Session refers to one session of a log.
 type Session struct {
-	Log      *reader.Reader
+	Log      Log
 	ID       record.SessionID
 	Protocol string
 	// IsAbridged shortens long data in the timeline, and a long recording. Each omission is marked.
