@@ -25,7 +25,7 @@ type listingKind[Row any] struct {
 
 func newSessionsCampaignsCommand() *cobra.Command {
 	return listingKind[index.Campaign]{"campaigns", index.OrderLargest, (*index.Index).ListCampaigns, printCampaigns}.addAction(&cobra.Command{
-		Use: "campaigns", Short: "Group the sessions that have commands by those, without random names, addresses and keys", Args: cobra.NoArgs,
+		Use: "campaigns", Short: "Group sessions by their commands, ignoring random names, addresses and keys", Args: cobra.NoArgs,
 		Example: "  decoysplice sessions campaigns --new 24h\n  decoysplice sessions list --campaign KEY",
 	})
 }

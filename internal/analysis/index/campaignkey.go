@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -14,7 +15,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"decoysplice/internal/analysis/template"
-	"decoysplice/internal/capture/record"
 )
 
 const (
@@ -82,22 +82,30 @@ func (t *transaction) saveTemplate(state *sessionState, activity Activity) {
 	}
 }
 
-// listTemplates returns the protocol of the session id, and its templates in the order of their first use. It adds their texts to cache.
-func (t *transaction) listTemplates(id record.SessionID, cache map[uint64]string) (protocolName string, texts []string) {
-	var encoded string
-	t.scanRow(`SELECT state ->> 'protocol', state ->> 'templates' FROM sessions WHERE id = ?`, []any{id[:]}, &protocolName, &encoded)
-	set, err := base64.StdEncoding.DecodeString(encoded)
-	t.checkError(err)
+// loadTemplates sets the protocol and the commands of each of campaigns to those of the session with
+// that element of numbers. Two queries serve all, since each query has a fixed cost.
+func (t *transaction) loadTemplates(campaigns []Campaign, numbers []int64) {
+	sets, texts := make([]templateSet, len(numbers)), map[int64]string{}
+	var index int
+	var protocolName, text string
+	t.scanRows(`SELECT listed.key, state ->> 'protocol', state ->> 'templates' FROM json_each(?) AS listed CROSS JOIN sessions ON number = listed.value`,
+		[]any{t.encodeJSON(numbers)}, []any{&index, &protocolName, &text}, func() {
+			set, err := base64.StdEncoding.DecodeString(text)
+			t.checkError(err)
+			campaigns[index].Protocol, sets[index] = protocolName, set
+			for use := range slices.Chunk(sets[index], templateUseSize) {
+				texts[int64(use.getHash(0))] = ""
+			}
+		})
+	var hash int64
+	t.scanRows(`SELECT hash, text FROM json_each(?) AS listed CROSS JOIN templates ON hash = listed.value`,
+		[]any{t.encodeJSON(slices.Sorted(maps.Keys(texts)))}, []any{&hash, &text}, func() { texts[hash] = text })
 	compareSequences := func(a, b templateSet) int { return bytes.Compare(a[8:], b[8:]) }
-	for _, use := range slices.SortedStableFunc(slices.Chunk(templateSet(set), templateUseSize), compareSequences) {
-		text, isCached := cache[use.getHash(0)]
-		if !isCached {
-			t.scanRow(`SELECT text FROM templates WHERE hash = ?`, []any{int64(use.getHash(0))}, &text)
-			cache[use.getHash(0)] = text
+	for index, set := range sets {
+		for _, use := range slices.SortedStableFunc(slices.Chunk(set, templateUseSize), compareSequences) {
+			campaigns[index].Commands = append(campaigns[index].Commands, texts[int64(use.getHash(0))])
 		}
-		texts = append(texts, text)
 	}
-	return protocolName, texts
 }
 
 func matchCampaign(f *Filter, value string) error {

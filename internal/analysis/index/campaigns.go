@@ -41,14 +41,15 @@ type campaignTally struct {
 	key                     campaignKey
 	sessionCount, openCount int
 	first, last             record.SessionID
+	lastNumber              int64
 }
 
-func (c *campaignTally) addEntry(current entry) {
+func (c *campaignTally) addEntry(current entry, number int64) {
 	if c.sessionCount++; c.sessionCount == 1 || current.id.Compare(c.first) < 0 {
 		c.first = current.id
 	}
 	if current.id.Compare(c.last) > 0 {
-		c.last = current.id
+		c.last, c.lastNumber = current.id, number
 	}
 	if current.endTime == 0 {
 		c.openCount++
@@ -79,11 +80,13 @@ func (t *transaction) tallyCampaigns(filter Filter, newSince time.Time) []*campa
 		filter.startID = slices.MaxFunc([]record.SessionID{filter.startID, earlier.endID}, record.SessionID.Compare)
 	}
 	t.visitBlocks(filter, func(_ *matcher, current blockRange, selected *memberSet) {
-		t.scanEntries(current.block, selected, func(_ uint16, session entry) {
-			if tallies[session.campaign] == nil {
-				tallies[session.campaign] = &campaignTally{key: session.campaign}
+		t.scanEntries(current.block, selected, func(offset uint16, session entry) {
+			tally := tallies[session.campaign]
+			if tally == nil {
+				tally = &campaignTally{key: session.campaign}
+				tallies[session.campaign] = tally
 			}
-			tallies[session.campaign].addEntry(session)
+			tally.addEntry(session, current.block*blockSize+int64(offset))
 		})
 	})
 	if !newSince.IsZero() && len(tallies) > 0 {
@@ -104,12 +107,13 @@ func sortCampaigns(tallies []*campaignTally, listing Listing) {
 
 func (t *transaction) describeCampaigns(filter Filter, tallies []*campaignTally) []Campaign {
 	type details struct {
-		sources  map[[16]byte]int
+		// sources has an element for each session.
+		sources  [][16]byte
 		payloads map[fieldValue]int
 	}
 	detailsByKey, startID := make(map[campaignKey]*details, len(tallies)), record.SessionID{0xff}
 	for _, tally := range tallies {
-		detailsByKey[tally.key] = &details{sources: map[[16]byte]int{}, payloads: map[fieldValue]int{}}
+		detailsByKey[tally.key] = &details{sources: make([][16]byte, 0, tally.sessionCount), payloads: map[fieldValue]int{}}
 		startID = slices.MinFunc([]record.SessionID{startID, tally.first}, record.SessionID.Compare)
 	}
 	filter.startID = startID
@@ -118,30 +122,35 @@ func (t *transaction) describeCampaigns(filter Filter, tallies []*campaignTally)
 		var listed memberSet
 		t.scanEntries(current.block, selected, func(offset uint16, session entry) {
 			if found := detailsByKey[session.campaign]; found != nil {
-				found.sources[session.source]++
+				found.sources = append(found.sources, session.source)
 				detailsByOffset[offset] = found
 				listed.addOffset(offset)
 			}
 		})
 		t.scanFileUses(current.block, &listed, func(hash [32]byte, offset uint16) { detailsByOffset[offset].payloads[formatHash(hash)]++ })
 	})
-	campaigns, templateCache := make([]Campaign, 0, len(tallies)), map[uint64]string{}
+	campaigns, numbers := make([]Campaign, 0, len(tallies)), make([]int64, 0, len(tallies))
 	for _, tally := range tallies {
 		found := detailsByKey[tally.key]
-		protocolName, commands := t.listTemplates(tally.last, templateCache)
 		campaign := Campaign{
-			Key: tally.key.String(), Protocol: protocolName, Occurrence: tally.getOccurrence(), OpenCount: tally.openCount, SourceCount: len(found.sources),
-			Sources: rankSources(found.sources), PayloadCount: len(found.payloads), Payloads: []PayloadUse{}, Commands: commands,
+			Key: tally.key.String(), Occurrence: tally.getOccurrence(), OpenCount: tally.openCount,
+			PayloadCount: len(found.payloads), Payloads: []PayloadUse{},
 		}
+		campaign.Sources, campaign.SourceCount = rankSources(found.sources)
 		for _, ranked := range mergeCounts(nil, found.payloads, maxDetailCount) {
 			campaign.Payloads = append(campaign.Payloads, PayloadUse{Content: t.findContent(ranked.Value), SessionCount: ranked.SessionCount})
 		}
-		campaigns = append(campaigns, campaign)
+		campaigns, numbers = append(campaigns, campaign), append(numbers, tally.lastNumber)
 	}
+	t.loadTemplates(campaigns, numbers)
 	return campaigns
 }
 
-func rankSources(counts map[[16]byte]int) (ranked []RankedValue) {
+func rankSources(sources [][16]byte) (ranked []RankedValue, distinctCount int) {
+	counts := make(map[[16]byte]int, len(sources)/2)
+	for _, source := range sources {
+		counts[source]++
+	}
 	type countedSource struct {
 		source [16]byte
 		count  int
@@ -155,5 +164,5 @@ func rankSources(counts map[[16]byte]int) (ranked []RankedValue) {
 	for _, current := range largest {
 		ranked = append(ranked, RankedValue{Value: decodeSource(current.source).String(), SessionCount: current.count})
 	}
-	return ranked
+	return ranked, len(counts)
 }

@@ -105,6 +105,10 @@ func (t *transaction) visitBlocks(filter Filter, visit func(m *matcher, current 
 	}
 }
 
-func compareEntries(a, b entry) int {
-	return cmp.Or(cmp.Compare(binary.BigEndian.Uint64(a.id[:]), binary.BigEndian.Uint64(b.id[:])), a.id.Compare(b.id))
+// compareIDs is record.SessionID.Compare, but usually needs only one comparison.
+func compareIDs(a, b record.SessionID) int {
+	if order := cmp.Compare(binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:])); order != 0 {
+		return order
+	}
+	return a.Compare(b)
 }

@@ -55,7 +55,7 @@ func (t *transaction) findVisit(prefix string) map[int64]*memberSet {
 			})
 		})
 	}
-	slices.SortFunc(sessions, func(a, b numberedEntry) int { return compareEntries(a.entry, b.entry) })
+	slices.SortFunc(sessions, func(a, b numberedEntry) int { return compareIDs(a.id, b.id) })
 	var chain visitChain
 	members := map[int64]*memberSet{}
 	for _, session := range sessions {
@@ -93,6 +93,8 @@ type visitCounter struct {
 	returnTTL time.Duration
 	limit     int
 	chains    map[uint64]visitChain
+	// sweepSize is the size of chains at which the expired ones are removed.
+	sweepSize int
 	// largest is sorted by finishChain, and has at most limit elements.
 	largest []visitChain
 }
@@ -104,18 +106,21 @@ type visitMember struct {
 
 func (t *transaction) rankVisits(filter Filter, limit int) Ranking {
 	counter := visitCounter{returnTTL: t.index.ReturnTTL, limit: limit, chains: map[uint64]visitChain{}}
-	ranking, m, sweepSize := Ranking{Values: []RankedValue{}}, newMatcher(t, filter), blockSize
-	var pending []visitMember
+	ranking, m := Ranking{Values: []RankedValue{}}, newMatcher(t, filter)
+	var pending, due []visitMember
 	// addPending adds the sessions before end. Blocks overlap, so later ones have to wait.
 	addPending := func(end record.SessionID) {
-		slices.SortFunc(pending, func(a, b visitMember) int { return compareEntries(a.entry, b.entry) })
-		count := 0
-		for ; count < len(pending) && pending[count].id.Compare(end) < 0; count++ {
-			counter.addSession(pending[count])
-		}
-		if pending = slices.Delete(pending, 0, count); len(counter.chains) > sweepSize {
-			counter.finishChains(func(chain *visitChain) bool { return chain.isExpiredAt(end) })
-			sweepSize = max(2*len(counter.chains), blockSize)
+		due = due[:0]
+		pending = slices.DeleteFunc(pending, func(session visitMember) bool {
+			isDue := session.id.Compare(end) < 0
+			if isDue {
+				due = append(due, session)
+			}
+			return isDue
+		})
+		slices.SortFunc(due, func(a, b visitMember) int { return compareIDs(a.id, b.id) })
+		for _, session := range due {
+			counter.addSession(session)
 		}
 	}
 	t.visitBlocks(Filter{startID: filter.startID, endID: filter.endID}, func(_ *matcher, current blockRange, inRange *memberSet) {
@@ -136,7 +141,12 @@ func (t *transaction) rankVisits(filter Filter, limit int) Ranking {
 	return ranking
 }
 
+// addSession takes the sessions in the order of their starts.
 func (c *visitCounter) addSession(session visitMember) {
+	if len(c.chains) > c.sweepSize {
+		c.finishChains(func(chain *visitChain) bool { return chain.isExpiredAt(session.id) })
+		c.sweepSize = max(3*len(c.chains), blockSize)
+	}
 	chain := c.chains[session.machine]
 	if chain.isExpiredAt(session.id) {
 		c.finishChain(chain)

@@ -3,8 +3,8 @@ package sanitize
 
 import (
 	"cmp"
+	"encoding/hex"
 	"encoding/json"
-	"fmt"
 	"io"
 	"regexp"
 	"strconv"
@@ -70,12 +70,12 @@ func writeJSON(output io.Writer, value any, marshal func(any) ([]byte, error)) e
 	}
 	escaped := make([]byte, 0, len(encoded)+1)
 	for _, character := range string(encoded) {
-		if strconv.IsPrint(character) && !strings.ContainsRune("<>&", character) {
+		if character != '<' && character != '>' && character != '&' && (character >= ' ' && character <= '~' || strconv.IsPrint(character)) {
 			escaped = utf8.AppendRune(escaped, character)
 			continue
 		}
 		for _, unit := range utf16.AppendRune(nil, character) {
-			escaped = fmt.Appendf(escaped, `\u%04x`, unit)
+			escaped = hex.AppendEncode(append(escaped, `\u`...), []byte{byte(unit >> 8), byte(unit)})
 		}
 	}
 	_, err = output.Write(append(escaped, '\n'))

@@ -8,6 +8,8 @@ import (
 	"os"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
 )
@@ -22,20 +24,19 @@ type Log interface {
 // the capture nodes takes about as long for hundreds of sessions as for one.
 type Spool struct {
 	Log
+	own, reports spoolFile
+}
+
+// spoolFile holds the result of one read.
+type spoolFile struct {
 	// file is unlinked, and holds the payloads.
 	file    *os.File
-	size    int64
-	entries map[spoolKey][]spooledEntry
+	entries map[record.SessionID][]spooledEntry
 	// incomplete is nil or wraps reader.ErrIncomplete.
 	incomplete error
 }
 
-type spoolKey struct {
-	id        record.SessionID
-	bySubject bool
-}
-
-// spooledEntry has its payload in Spool.file.
+// spooledEntry has its payload in spoolFile.file.
 type spooledEntry struct {
 	reader.Entry
 	offset int64
@@ -44,49 +45,63 @@ type spooledEntry struct {
 
 // NewSpool copies the records of the sessions ids, which must not be empty, and the reports about them.
 func NewSpool(ctx context.Context, log Log, ids []record.SessionID) (*Spool, error) {
-	file, err := os.CreateTemp("", "decoysplice-spool-")
-	if err != nil {
+	s := &Spool{Log: log}
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.Go(func() error { return s.own.copyRecords(ctx, log, record.Filter{Sessions: ids}) })
+	reads.Go(func() error { return s.reports.copyRecords(ctx, log, newReportFilter(ids...)) })
+	if err := reads.Wait(); err != nil {
+		s.Close()
 		return nil, err
-	}
-	s := &Spool{Log: log, file: file, entries: map[spoolKey][]spooledEntry{}}
-	if err := cmp.Or(os.Remove(file.Name()), s.copyRecords(ctx, record.Filter{Sessions: ids}), s.copyRecords(ctx, newReportFilter(ids...))); err != nil {
-		return nil, errors.Join(err, file.Close())
 	}
 	return s, nil
 }
 
-func (s *Spool) copyRecords(ctx context.Context, filter record.Filter) error {
-	buffered := bufio.NewWriter(s.file)
-	err := s.Log.Read(ctx, filter, func(entry reader.Entry) error {
-		key, payload := spoolKey{id: entry.Session, bySubject: filter.BySubject}, entry.Payload
+func (f *spoolFile) copyRecords(ctx context.Context, log Log, filter record.Filter) (err error) {
+	if f.file, err = os.CreateTemp("", "decoysplice-spool-"); err != nil {
+		return err
+	}
+	if err := os.Remove(f.file.Name()); err != nil {
+		return err
+	}
+	f.entries = map[record.SessionID][]spooledEntry{}
+	buffered, offset := bufio.NewWriter(f.file), int64(0)
+	err = log.Read(ctx, filter, func(entry reader.Entry) error {
+		id, payload := entry.Session, entry.Payload
 		if filter.BySubject {
-			key.id, _ = entry.FindSubject()
+			id, _ = entry.FindSubject()
 		}
 		entry.Payload, entry.Copies = nil, nil
-		s.entries[key] = append(s.entries[key], spooledEntry{Entry: entry, offset: s.size, size: len(payload)})
-		s.size += int64(len(payload))
+		f.entries[id] = append(f.entries[id], spooledEntry{Entry: entry, offset: offset, size: len(payload)})
+		offset += int64(len(payload))
 		_, err := buffered.Write(payload)
 		return err
 	})
 	if errors.Is(err, reader.ErrIncomplete) {
-		s.incomplete, err = err, nil
+		f.incomplete, err = err, nil
 	}
 	return cmp.Or(err, buffered.Flush())
 }
 
 // Read takes only the filters that a Session of the spool uses.
 func (s *Spool) Read(ctx context.Context, filter record.Filter, visit func(reader.Entry) error) error {
-	for _, spooled := range s.entries[spoolKey{id: filter.Sessions[0], bySubject: filter.BySubject}] {
+	source := &s.own
+	if filter.BySubject {
+		source = &s.reports
+	}
+	for _, spooled := range source.entries[filter.Sessions[0]] {
 		spooled.Payload = make([]byte, spooled.size)
-		if _, err := s.file.ReadAt(spooled.Payload, spooled.offset); err != nil {
+		if _, err := source.file.ReadAt(spooled.Payload, spooled.offset); err != nil {
 			return err
 		}
 		if err := cmp.Or(visit(spooled.Entry), ctx.Err()); err != nil {
 			return err
 		}
 	}
-	return s.incomplete
+	return source.incomplete
 }
 
 // Close frees the copy.
-func (s *Spool) Close() error { return s.file.Close() }
+func (s *Spool) Close() {
+	s.own.file.Close()
+	s.reports.file.Close()
+}

@@ -20,6 +20,8 @@ func (c *connection) tagCommand(text string) {
 
 func (c *connection) logRuleMatches(matches []event.RuleMatch) {
 	for _, match := range matches {
-		c.socket.log.AppendEvent(match)
+		if !c.hasMoved.Load() {
+			c.socket.log.AppendEvent(match)
+		}
 	}
 }

@@ -8,7 +8,8 @@ const titles = {
   url: "URLs", hassh: "SSH clients (HASSH)", ja4: "TLS clients (JA4)", rule: "Rules", persona: "Personas", visit: "Visits", asn: "Networks", country: "Countries",
 };
 // Each call has its own connection to the index, and searches need some too.
-const concurrentCallCount = 5;
+const concurrentCallCount = 6;
+const slowFields = ["visit", "password", "asn", "country", "source", "command"];
 
 /** @param {URLSearchParams} criteria @param {Ranking} ranking */
 function createRankingList(criteria, { session_count: totalCount, values, freshness, hint }) {
@@ -36,7 +37,7 @@ export async function showRankings({ root, query, signal }) {
   const refreshCards = async () => {
     /** @type {Freshness} */
     let worst = {};
-    const remaining = cards.values();
+    const remaining = [...cards].sort((a, b) => Number(slowFields.includes(b.field)) - Number(slowFields.includes(a.field))).values();
     await Promise.all(Array.from({ length: concurrentCallCount }, async () => {
       for (const { field, list } of remaining) {
         /** @type {Ranking} */
