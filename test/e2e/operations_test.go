@@ -25,15 +25,28 @@ import (
 	"decoysplice/internal/lab"
 )
 
-func (a *analysis) checkWebhook(t *testing.T) {
+// startReceiver serves handler on the loopback of the namespace in which commands run, until the test ends.
+func (a *analysis) startReceiver(t *testing.T, handler http.Handler) *httptest.Server {
 	testenv.RequireRoot(t)
 	operator, err := a.OpenNamespace(lab.OperatorNamespace)
 	testenv.RequireNoError(t, err)
 	defer operator.Close()
+	receiver := httptest.NewUnstartedServer(handler)
+	receiver.Listener.Close()
+	testenv.RequireNoError(t, namespace.Run(operator, func() (err error) {
+		receiver.Listener, err = net.Listen("tcp", "127.0.0.1:0")
+		return err
+	}))
+	receiver.Start()
+	t.Cleanup(receiver.Close)
+	return receiver
+}
+
+func (a *analysis) checkWebhook(t *testing.T) {
 	var mutex sync.Mutex
 	var accepted string
 	var requestCount int
-	receiver := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	receiver := a.startReceiver(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body) // A truncated body fails the test.
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -44,13 +57,6 @@ func (a *analysis) checkWebhook(t *testing.T) {
 		}
 		accepted += string(body)
 	}))
-	receiver.Listener.Close()
-	testenv.RequireNoError(t, namespace.Run(operator, func() (err error) {
-		receiver.Listener, err = net.Listen("tcp", "127.0.0.1:0")
-		return err
-	}))
-	receiver.Start()
-	defer receiver.Close()
 	readAccepted := func() string {
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -3,15 +3,18 @@ package e2e
 import (
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -68,6 +71,7 @@ func TestTriage(t *testing.T) {
 	t.Run("payloads", r.checkPayloads)
 	t.Run("bundle", r.checkBundle)
 	t.Run("console", r.checkTriagePages)
+	t.Run("alert", r.checkAlert)
 }
 
 func writeGeography(t *testing.T, path string) {
@@ -136,7 +140,7 @@ func (r *triage) checkBacktest(t *testing.T, sequences []sequence) {
 		}
 	}
 	t.Logf("the live run has %v", live)
-	expectSubstrings(t, fmt.Sprint(live), "known bot limited", "key escalated", "sampled escalated", "executable escalated", "survey tagged", "unsupported input escalated")
+	expectSubstrings(t, fmt.Sprint(live), "known bot limited", "key escalated", "sampled escalated", "executable escalated", "survey tagged", "secrets alerted", "unsupported input escalated")
 	expectEqual(t, fmt.Sprint(countOutcomes("--since", startTime)), fmt.Sprint(live))
 	for _, counts := range []map[string]int{predicted, live} { // Each run has its own proxies and may cross midnight.
 		counts["sampled escalated"] += counts["sampled limited"]
@@ -228,4 +232,25 @@ func (r *triage) checkBundle(t *testing.T) {
 	b := startBrowser(t)
 	b.openAddress("file://" + filepath.Join(directory, "visit", "index.html"))
 	b.expectPage("bundle", "table", "<img src=x onerror=")
+}
+
+func (r *triage) checkAlert(t *testing.T) {
+	var received atomic.Value
+	received.Store("")
+	receiver := r.startReceiver(t, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body) // A truncated body fails the test.
+		received.Store(fmt.Sprint(received.Load(), request.Header.Get("Authorization"), " ", request.Header.Get("X-Team"), " ", string(body)))
+	}))
+	directory := t.TempDir()
+	testenv.RequireNoError(t, os.WriteFile(filepath.Join(directory, "url"), []byte(receiver.URL+"\nAuthorization: Bearer abc\n"), 0o600))
+	_, readOutput := r.startCLI(t, "export", "webhook", "--url-file", filepath.Join(directory, "url"), "--checkpoint", filepath.Join(directory, "checkpoint"),
+		"--header", "X-Team: blue", "--rule", "secrets")
+	testenv.WaitUntil(t, "the sender has started", func() bool { return strings.Contains(readOutput(), "Following") })
+	// The first command escalates, so the alert is raised on a full machine. Only a program's argument has the whole URL.
+	r.playSequences(t, []sequence{{Steps: []map[string]any{{"exec": "chmod +x /tmp"}, {"exec": "cat /etc/shadow; s=ftp; /bin/true $s://192.0.2.1/argument"}}}})
+	testenv.WaitUntil(t, "the alert and the URL are delivered", func() bool {
+		return strings.Contains(fmt.Sprint(received.Load()), `"type":"alert"`) && strings.Contains(fmt.Sprint(received.Load()), `"url":"ftp://192.0.2.1/argument"`)
+	})
+	expectSubstrings(t, fmt.Sprint(received.Load()), "Bearer abc blue {")
+	expectCount(t, fmt.Sprint(received.Load()), `"escalation"`, 0)
 }
