@@ -44,3 +44,33 @@ Escalations are classified only on the cheap tier, so tags are matched where a c
 The difference is ten sessions whose rule was removed. The old rule had escalated them before an emulator could refuse a command. Predicting that needs an emulator for each session, and was not built. The output says so.
 
 ## Times
+
+A generator wrote sessions to a running lab's capture nodes, in memory: a third with commands, 131,072 skewed sources, and over 11,000 campaigns in the million. Commands were timed as whole processes, twice, and pages in Chromium until their content was shown, three times. All ran on eight cores of a 32-core AMD EPYC guest whose other cores were saturated. The index had 849 MB.
+
+| Seconds | 100,000 sessions | A million |
+|---|---|---|
+| `campaigns`, with `--new` or `--order` | 0.12 to 0.43 | 0.20 to 0.63; once 1.21 during a build, and 0.39 to 0.44 in five further runs |
+| `campaigns --json`, all of them (7 MB at a million) | 0.32 to 0.72 | 0.77 to 0.79 |
+| `payloads` | 0.14 to 0.24 | 0.36 to 0.84 |
+| `list` with each new filter | 0.10 to 0.59 | 0.08 to 0.50 |
+| `top` with each field | 0.09 to 0.28 | 0.09 to 0.84 (`visit`) |
+| `show`; `export bundle` of a rare source's visit | 0.12 to 0.18 | 0.54 to 0.55; 0.36 to 0.39 |
+| `export bundle` of a visit of 118 sessions | | **1.70 to 1.73** |
+| Pages other than top values | 0.08 to 0.25 | 0.08 to 0.61 |
+| Top values, 14 fields without a filter | 0.21 | 0.77 to 0.84 |
+| `rules backtest`, on the saturated cores | | 62 |
+
+| Change, at a million | Before | After |
+|---|---|---|
+| `top command`: bound the counts by hash, and count only the commands that can lead | 3.8 | 0.34 |
+| `top source` and `top asn`: read entries, not postings | 0.96; 1.41 | 0.34; 0.56 |
+| `top password`: count offsets without a bitmap for each value | 1.06 | 0.57 |
+| `campaigns --json`: cache templates and format only the listed sources; then load templates in two queries, and escape JSON faster | 1.68 | 1.11 to 1.30; 0.78 |
+| That bundle: two reads of the log for 256 sessions instead of ten for each; then both at once | Stopped after about a minute | 3.0; 1.7 |
+| Top values page: start the slow fields first, six at a time | 0.96 to 1.05 | 0.77 to 0.84 |
+
+The first three rows are single runs inside a process, on the saturated cores. Sweeping expired visits more often did not speed up `top visit`. The bundle's time is on the capture nodes, which presumably read a whole extent for each session; that was not profiled.
+
+The 100,000 sessions were indexed in 11.2 s, 6.4 times the peak. On the saturated cores, 900,000 took 153 s, 4.2 times the peak. With 375 MB/s of uploads to hash as well, `-bench Backlog/375 -benchtime 4x` ran at 2.71, 2.26 and 2.36 times the peak, alternating with 2.41, 2.40 and 2.41 for 8d213c5. Those eight cores also run three capture nodes.
+
+All scans are linear, so a whole day of the peak would take about a minute. That needs the division into cells and hours.
