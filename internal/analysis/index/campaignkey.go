@@ -1,10 +1,12 @@
 package index
 
 import (
-	"cmp"
+	"bytes"
+	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -80,15 +82,30 @@ func (t *transaction) saveTemplate(state *sessionState, activity Activity) {
 	}
 }
 
-// listTemplates returns the texts of set in the order of their first use.
-func (t *transaction) listTemplates(set templateSet) (texts []string) {
-	compareSequences := func(a, b templateSet) int { return cmp.Compare(string(a[8:]), string(b[8:])) }
-	for _, use := range slices.SortedStableFunc(slices.Chunk(set, templateUseSize), compareSequences) {
-		var text string
-		t.scanRow(`SELECT text FROM templates WHERE hash = ?`, []any{int64(use.getHash(0))}, &text)
-		texts = append(texts, text)
+// loadTemplates sets the protocol and the commands of each of campaigns to those of the session with
+// that element of numbers. Two queries serve all, since each query has a fixed cost.
+func (t *transaction) loadTemplates(campaigns []Campaign, numbers []int64) {
+	sets, texts := make([]templateSet, len(numbers)), map[int64]string{}
+	var index int
+	var protocolName, text string
+	t.scanRows(`SELECT listed.key, state ->> 'protocol', state ->> 'templates' FROM json_each(?) AS listed CROSS JOIN sessions ON number = listed.value`,
+		[]any{t.encodeJSON(numbers)}, []any{&index, &protocolName, &text}, func() {
+			set, err := base64.StdEncoding.DecodeString(text)
+			t.checkError(err)
+			campaigns[index].Protocol, sets[index] = protocolName, set
+			for use := range slices.Chunk(sets[index], templateUseSize) {
+				texts[int64(use.getHash(0))] = ""
+			}
+		})
+	var hash int64
+	t.scanRows(`SELECT hash, text FROM json_each(?) AS listed CROSS JOIN templates ON hash = listed.value`,
+		[]any{t.encodeJSON(slices.Sorted(maps.Keys(texts)))}, []any{&hash, &text}, func() { texts[hash] = text })
+	compareSequences := func(a, b templateSet) int { return bytes.Compare(a[8:], b[8:]) }
+	for index, set := range sets {
+		for _, use := range slices.SortedStableFunc(slices.Chunk(set, templateUseSize), compareSequences) {
+			campaigns[index].Commands = append(campaigns[index].Commands, texts[int64(use.getHash(0))])
+		}
 	}
-	return texts
 }
 
 func matchCampaign(f *Filter, value string) error {
@@ -104,14 +121,11 @@ func matchCampaign(f *Filter, value string) error {
 	return err
 }
 
-func scanCampaigns(m *matcher, block int64, visit func(fieldValue, memberSet)) {
-	withCommands, offsetsByKey := m.transaction.loadMembers(block, newTerm(termHasCommands, "")), map[campaignKey][]byte{}
-	m.transaction.scanEntries(block, &withCommands, func(offset uint16, current entry) {
-		offsetsByKey[current.campaign] = binary.LittleEndian.AppendUint16(offsetsByKey[current.campaign], offset)
-	})
-	for key, offsets := range offsetsByKey {
-		var members memberSet
-		members.addOffsets(offsets)
-		visit(fieldValue{text: key.String()}, members)
+func scanCampaigns(m *matcher, block int64, selected *memberSet, addCount func(fieldValue, int)) {
+	counts := map[campaignKey]int{}
+	m.transaction.scanEntries(block, selected, func(_ uint16, current entry) { counts[current.campaign]++ })
+	delete(counts, 0)
+	for key, count := range counts {
+		addCount(fieldValue{text: key.String()}, count)
 	}
 }
