@@ -229,6 +229,7 @@ func (m *Machine) handleTargetFailure(target *leg, err error) {
 	case errors.Is(err, ErrEarlierDivergence):
 		h.lastDivergence = event.Divergence{Diff: err.Error()}
 		h.divergedDecoys = make([]string, fullDivergenceLimit)
+	case !target.isOpen() && m.now < m.visit.joint.releaseDeadline:
 	case !target.isOpen() && h.phase.isHolding() && target.lease == leaseClaimed: // a speculative open cannot evict
 		m.abortHandoff("no slot: " + err.Error())
 	case target.isOpen() && h.retry.nextTime == m.now:

@@ -186,7 +186,7 @@ func (c *modelConnection) BeginJointReplay(id LegID) string {
 }
 
 func (c *modelConnection) CancelJointReplay(replayID string) {
-	c.changeState(func(state *visit.State) { state.JointReplay.Cancel(replayID) })
+	c.changeState(func(state *visit.State) { state.JointReplay.Cancel(c.sessionID, replayID) })
 }
 
 func (c *modelConnection) JoinReplay(replayID string) (isJoined bool) {
@@ -275,6 +275,9 @@ func (c *modelConnection) runInput(l *modelLeg, input protocol.Message) (outputs
 			output.Flags, output.Command = protocol.Persistent, name
 			outputs = append(outputs, output)
 		}
+	}
+	if isFull && input.Command == "trigger" {
+		*l.files = append(*l.files, input.Command)
 	}
 	reply := protocol.Message{Kind: protocol.FirstKind, Flags: protocol.End | protocol.Stream, Data: fmt.Append(nil, *l.files)}
 	if isFull && c.isIrreproducible {

@@ -17,11 +17,14 @@ import (
 // jointReplayTimeout is how long the leader waits without progress before it is handed off alone.
 const jointReplayTimeout = 5 * time.Second
 
+// slotReleaseTimeout is how long the participants of an ended replay may take to leave the last free slot.
+const slotReleaseTimeout = time.Second
+
 // JointVisit coordinates a joint replay. No method blocks or calls back into the machine.
 type JointVisit interface {
 	// BeginJointReplay asks the other connections to replay in the slot of leg id, and returns the JointStatus.ID of that.
 	BeginJointReplay(id LegID) (replayID string)
-	// CancelJointReplay has no effect once replayID has been replaced or committed.
+	// CancelJointReplay ends replayID if the session leads it, and otherwise asks the leader to.
 	CancelJointReplay(replayID string)
 	// JoinReplay makes the next full leg open in the slot of replayID. It reports false if that replay has ended,
 	// or if a lost proxy has already replayed the session there.
@@ -74,6 +77,8 @@ type jointState struct {
 	// reported is the last argument of ReportProgress, and observed the peers' progress since changeTime.
 	reported, observed JointProgress
 	changeTime         time.Duration
+	// releaseDeadline is the time until which a refused open does not abort the hold.
+	releaseDeadline time.Duration
 }
 
 // jointCursor is the position of a target among its transcript's markers.
@@ -107,7 +112,7 @@ func (m *Machine) needsJointReplay() bool {
 // beginJointRole precedes the opening of l, a target.
 func (m *Machine) beginJointRole(l *leg, role jointRole, replayID string) {
 	m.visit.joint = jointState{
-		role: role, legID: m.nextLegID, replayID: replayID, hasFailed: m.visit.joint.hasFailed,
+		role: role, legID: m.nextLegID, replayID: replayID, hasFailed: m.visit.joint.hasFailed, releaseDeadline: m.visit.joint.releaseDeadline,
 		cursor: jointCursor{needsCheck: role == jointLeader}, changeTime: m.now, // The leader's first check records the slot's baseline.
 	}
 	l.lease, l.allowsParallelReplay = leaseClaimed, false
@@ -117,6 +122,7 @@ func (m *Machine) beginJointRole(l *leg, role jointRole, replayID string) {
 func (m *Machine) endJointRole() {
 	j := &m.visit.joint
 	if j.replayID != "" {
+		j.releaseDeadline = m.now + slotReleaseTimeout
 		m.options.Visit.CancelJointReplay(j.replayID)
 	}
 	j.role, m.changed = jointNone, true
@@ -181,7 +187,7 @@ func (m *Machine) followJointReplay(target *leg) {
 	j, status := &m.visit.joint, m.visit.status.Joint
 	switch {
 	case status.ID == j.replayID && status.IsCommitted: // FollowVisit comes next.
-	case status.ID != j.replayID || status.IsCanceled || m.HoldsToken() && m.hasConfirmedToken():
+	case status.ID != j.replayID || m.HoldsToken() && m.hasConfirmedToken(): // The leader may commit before it sees IsCanceled.
 		m.endJointRole()
 	case target == nil:
 		m.options.Visit.LeaveJointReplay()

@@ -27,8 +27,8 @@ func TestJointReplayModel(t *testing.T) {
 	for name, fault := range map[string]jointFault{
 		"no fault":   {sparesOthers: true},
 		"divergence": {inject: func(c *modelConnection) { c.isIrreproducible = true }, sparesOthers: true},
-		"disconnect": {inject: func(c *modelConnection) { c.runStep(func() { c.machine.HandleDisconnect(c.world.now, "reset") }) }},
-		"move":       {inject: func(c *modelConnection) { c.runStep(c.machine.HandleMove) }},
+		"disconnect": {inject: func(c *modelConnection) { c.runStep(func() { c.machine.HandleDisconnect(c.world.now, "reset") }) }, sparesOthers: true},
+		"move":       {inject: func(c *modelConnection) { c.runStep(c.machine.HandleMove) }, sparesOthers: true},
 		"lost proxy": {inject: func(c *modelConnection) {
 			c.isSilent = !slices.Contains(c.world.tokenQueue, c) && !c.machine.HoldsToken()
 		}},
@@ -106,6 +106,7 @@ func (w *jointModel) runScenario(directory string, fault jointFault) error {
 		open = slices.Delete(open, 1, 2)
 		w.scheduleEvent(w.now+time.Duration(w.Int64N(int64(300*time.Millisecond))), func() { fault.inject(faulty) })
 	}
+	confirmed = append(confirmed, "trigger")
 	if err := open[0].runCommand("trigger", confirmed); err != nil || open[0].machine.GetTier() != protocol.Full {
 		return fmt.Errorf("the trigger is answered in tier %s, with the error %w", open[0].machine.GetTier(), err)
 	}

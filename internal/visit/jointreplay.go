@@ -80,8 +80,16 @@ func (j JointReplay) CanJoin(sessionID, replayID string) bool {
 	return j.GetID() == replayID && slices.Contains(j.Participants[:], participant{SessionID: sessionID})
 }
 
-// Cancel has no effect on a replay other than replayID.
-func (j *JointReplay) Cancel(replayID string) { j.IsCanceled = j.IsCanceled || j.GetID() == replayID }
+// Cancel ends replayID if sessionID is its leader, who alone knows that it will not commit.
+func (j *JointReplay) Cancel(sessionID, replayID string) {
+	switch {
+	case j.GetID() != replayID:
+	case j.Slot.SessionID == sessionID:
+		j.Slot, j.IsCanceled = Slot{}, false
+	default:
+		j.IsCanceled = true
+	}
+}
 
 // SetProgress has no effect on a replay other than replayID.
 func (j *JointReplay) SetProgress(sessionID, replayID string, progress ReplayProgress) {

@@ -18,7 +18,8 @@
 // The token keeps connections from competing for that register. An emulator runs a command
 // only with the token, after it has applied the log. When another connection asks for the
 // token, the holder hands off to a new slot, to which all others then attach. If it cannot,
-// the visit is split: its connections stay on emulators, and pass the token between commands.
+// the visit is split: its connections stay on emulators, and pass the token between commands,
+// until a JointReplay moves them to one slot.
 package visit
 
 import (

@@ -29,7 +29,8 @@ func (e *effects) BeginJointReplay(id session.LegID) (replayID string) {
 
 // CancelJointReplay implements session.JointVisit.
 func (e *effects) CancelJointReplay(replayID string) {
-	e.visit.member.ChangeJointReplay(func(replay *visit.JointReplay) { replay.Cancel(replayID) })
+	sessionID := e.binding.SessionID
+	e.visit.member.ChangeJointReplay(func(replay *visit.JointReplay) { replay.Cancel(sessionID, replayID) })
 }
 
 // JoinReplay implements session.JointVisit.
