@@ -52,14 +52,13 @@ func (w *jointModel) scheduleEvent(eventTime time.Duration, run func()) {
 	w.events = slices.Insert(w.events, index, modelEvent{eventTime, run})
 }
 
-// runUntil reports whether isDone holds within a minute.
-func (w *jointModel) runUntil(isDone func() bool) bool {
+// runUntil runs the events of up to a minute.
+func (w *jointModel) runUntil(isDone func() bool) {
 	for deadline := w.now + time.Minute; !isDone() && len(w.events) > 0 && w.events[0].time < deadline; {
 		next := w.events[0]
 		w.now, w.events = next.time, w.events[1:]
 		next.run()
 	}
-	return isDone()
 }
 
 // modelConnection is the caller of one machine. It has the policy of harness.
