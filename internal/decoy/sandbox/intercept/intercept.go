@@ -100,8 +100,14 @@ func (h *Handler) HasLastingState() bool { return h.hasLastingState.Load() || !h
 // HasMessageQueues reports whether a program has opened a POSIX message queue.
 func (h *Handler) HasMessageQueues() bool { return h.hasMessageQueues.Load() }
 
-// processReference matches a command that may name a daemon without listing /proc.
-var processReference = regexp.MustCompile(`/proc/?($|[\s;&|$*\[]|[2-9]|1\d)|\b(fuser|killall|lsof|netstat|pidof|pstree|service|ss|systemctl)\b|\bkill( -\w+)? \d{3}\b`)
+const processTools = "fuser|killall|lsof|netstat|pidof|pstree|service|ss|systemctl"
+
+var (
+	// processReference matches a command that may name a daemon without listing /proc.
+	processReference = regexp.MustCompile(`/proc/?($|[\s;&|$*\[]|[2-9]|1\d)|\b(` + processTools + `)\b|\bkill( -\w+)? \d{3}\b`)
+	// Each of its matches has one of processWords, whose search is far faster.
+	processWords = strings.Split("/proc|kill|"+processTools, "|")
+)
 
 // InspectInput runs the hooks for a command or an uploaded script that may read the
 // files of /proc or /sys that they create, because intercepting every open would be too slow.
@@ -114,10 +120,11 @@ func (h *Handler) InspectInput(input protocol.Message) {
 }
 
 func (h *Handler) inspectCommand(command string) {
-	if slices.ContainsFunc([]string{"/net", "netstat", "route", "arp"}, func(word string) bool { return strings.Contains(command, word) }) {
+	hasWord := func(word string) bool { return strings.Contains(command, word) }
+	if slices.ContainsFunc([]string{"/net", "netstat", "route", "arp"}, hasWord) {
 		h.runOnce(&h.networkMutex, &h.hooks.PrepareNetwork)
 	}
-	if processReference.MatchString(command) {
+	if slices.ContainsFunc(processWords, hasWord) && processReference.MatchString(command) {
 		h.runOnce(&h.hookMutex, &h.hooks.PrepareProcesses)
 	}
 }
