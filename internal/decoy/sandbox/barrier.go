@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"context"
-	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -44,16 +43,17 @@ func (s *Sandbox) waitUntilBlocked(ctx context.Context) {
 // if one is running, or waits for the disk or for an intercepted system call.
 func (p procDirectory) describeBlockedProcesses() string {
 	var description strings.Builder
-	for _, pid := range p.listNames(".") {
-		if pid[0] < '0' || pid[0] > '9' {
+	for _, pid := range p.listPIDs() {
+		p.flushTerminalInput(pid)
+		stat := p.readFile(pid + "/stat")
+		if description.WriteString(pid); stat == "" { // It is synthetic, or has exited.
 			continue
 		}
-		p.flushTerminalInput(pid)
-		state, function := trimCommandName(p.readFile(pid+"/stat")), p.readFile(pid+"/wchan")
-		if mayBeRunning(state, function) {
+		function := p.readFile(pid + "/wchan")
+		if mayBeRunning(trimCommandName(stat), function) {
 			return ""
 		}
-		description.WriteString(pid + function + p.readFile(pid+"/schedstat"))
+		description.WriteString(function + p.readFile(pid+"/schedstat"))
 	}
 	return description.String()
 }
@@ -62,9 +62,9 @@ func (p procDirectory) describeBlockedProcesses() string {
 // worker delivers that input, so all processes can be blocked while it is pending. poll waits for the worker.
 func (p procDirectory) flushTerminalInput(pid string) {
 	const ptySlaveMajor = 136
-	p.useEntry(pid+"/fd", func(descriptors *os.File) {
+	p.useDescriptor(pid+"/fd", func(descriptors int) {
 		// The attacker chooses the file, so it is opened only once its type is known.
-		handle, err := unix.Openat(int(descriptors.Fd()), "0", unix.O_PATH|unix.O_CLOEXEC, 0)
+		handle, err := unix.Openat(descriptors, "0", unix.O_PATH|unix.O_CLOEXEC, 0)
 		if err != nil {
 			return
 		}
@@ -100,15 +100,15 @@ func mayBeRunning(state, function string) bool {
 func (p procDirectory) listShellDirectories() (directories []string) {
 	const sessionIndex = 3
 	buffer := make([]byte, unix.PathMax)
-	for _, pid := range p.listNames(".") {
-		if pid[0] < '0' || pid[0] > '9' || pid == "1" {
+	for _, pid := range p.listPIDs() {
+		if pid == "1" {
 			continue
 		}
 		if fields := strings.Fields(trimCommandName(p.readFile(pid + "/stat"))); len(fields) <= sessionIndex || fields[sessionIndex] != pid {
 			continue
 		}
-		p.useEntry(pid, func(process *os.File) {
-			if size, err := unix.Readlinkat(int(process.Fd()), "cwd", buffer); err == nil {
+		p.useDescriptor(pid, func(process int) {
+			if size, err := unix.Readlinkat(process, "cwd", buffer); err == nil {
 				directories = append(directories, strings.TrimSuffix(string(buffer[:size]), " (deleted)"))
 			}
 		})

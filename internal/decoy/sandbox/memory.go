@@ -18,21 +18,21 @@ type ProcessMemory struct {
 // OpenMemory returns the memory of the oldest process that runs program and has titlePart in its
 // command line. If attacker's code has run in the sandbox, the process and its memory may be its own.
 func (s *Sandbox) OpenMemory(program, titlePart string) (ProcessMemory, error) {
-	for _, pid := range s.procDirectory.listNames(".") {
-		if pid[0] < '0' || pid[0] > '9' || titlePart != "" && !strings.Contains(s.procDirectory.readFile(pid+"/cmdline"), titlePart) {
+	for _, pid := range s.procDirectory.listPIDs() {
+		if titlePart != "" && !strings.Contains(s.procDirectory.readFile(pid+"/cmdline"), titlePart) {
 			continue
 		}
 		var firstMappings [256]byte
-		s.procDirectory.useEntry(pid+"/maps", func(file *os.File) { _, _ = file.Read(firstMappings[:]) }) // the process may have exited
+		s.procDirectory.useDescriptor(pid+"/maps", func(file int) { _, _ = unix.Read(file, firstMappings[:]) }) // the process may have exited
 		mapping, _, _ := strings.Cut(string(firstMappings[:]), "\n")
 		var memory ProcessMemory
 		if _, err := fmt.Sscanf(mapping, "%x-", &memory.BaseAddress); err != nil || !strings.HasSuffix(mapping, program) {
 			continue
 		}
 		err := os.ErrProcessDone
-		s.procDirectory.useEntry(pid, func(directory *os.File) {
+		s.procDirectory.useDescriptor(pid, func(directory int) {
 			var descriptor int
-			if descriptor, err = unix.Openat(int(directory.Fd()), "mem", unix.O_RDWR|unix.O_CLOEXEC, 0); err == nil {
+			if descriptor, err = unix.Openat(directory, "mem", unix.O_RDWR|unix.O_CLOEXEC, 0); err == nil {
 				memory.File = os.NewFile(uintptr(descriptor), "the memory of "+program)
 			}
 		})

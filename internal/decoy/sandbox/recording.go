@@ -26,7 +26,7 @@ func (s *Sandbox) StartRecording(destination audit.Destination, causes *audit.Ca
 	return audit.Start(audit.Options{
 		PID: s.process.Pid, Source: s.getSource(), BindTime: s.bindTime, InitialFiles: initialFiles, IsReplacement: s.isReplacement, Destination: destination,
 		GetRestoreTime: s.lateReplay.restoreTime.Load, IsDeltaTime: s.appliedDeltas.hasChangeTime, Causes: causes,
-		ProcDirectory:  audit.ProcDirectory{ListNames: s.procDirectory.listNames, ReadFile: s.procDirectory.readFile, ReadLink: s.procDirectory.readLink},
+		ProcDirectory:  audit.ProcDirectory{ListPIDs: s.procDirectory.listPIDs, ReadFile: s.procDirectory.readFile, ReadLink: s.procDirectory.readLink},
 		OpenUpperLayer: s.openUpperLayer, IsRunningScript: func() bool { return s.scriptCount.Load() > 0 },
 	})
 }
@@ -43,9 +43,9 @@ func (s *Sandbox) openUpperLayer() (*os.File, error) {
 
 // readLink returns the start of the target of the link at name, or "".
 func (p procDirectory) readLink(name string) (target string) {
-	p.useEntry(path.Dir(name), func(directory *os.File) {
+	p.useDescriptor(path.Dir(name), func(directory int) {
 		var buffer [256]byte
-		if size, err := unix.Readlinkat(int(directory.Fd()), path.Base(name), buffer[:]); err == nil {
+		if size, err := unix.Readlinkat(directory, path.Base(name), buffer[:]); err == nil {
 			target = string(buffer[:size])
 		}
 	})

@@ -3,7 +3,6 @@ package sandbox
 import (
 	"context"
 	"fmt"
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -58,8 +57,8 @@ func isPipeEmpty(pipe *endpoint) (isEmpty bool) {
 func (p procDirectory) isWaitingFor(pipe *endpoint) (isWaiting bool) {
 	var status unix.Stat_t
 	pipe.useDescriptor(func(descriptor int) { _ = unix.Fstat(descriptor, &status) }) // no pipe has inode 0
-	for _, pid := range p.listNames(".") {
-		if pid[0] < '0' || pid[0] > '9' || pid == "1" {
+	for _, pid := range p.listPIDs() {
+		if pid == "1" {
 			continue
 		}
 		call := p.readFile(pid + "/syscall")
@@ -75,9 +74,9 @@ func (p procDirectory) isWaitingFor(pipe *endpoint) (isWaiting bool) {
 }
 
 func (p procDirectory) describeDescriptor(pid string, descriptor int) (target string) {
-	p.useEntry(pid+"/fd", func(directory *os.File) {
+	p.useDescriptor(pid+"/fd", func(directory int) {
 		var buffer [32]byte
-		size, _ := unix.Readlinkat(int(directory.Fd()), fmt.Sprint(descriptor), buffer[:]) // the process may have exited
+		size, _ := unix.Readlinkat(directory, fmt.Sprint(descriptor), buffer[:]) // the process may have exited
 		target = string(buffer[:max(size, 0)])
 	})
 	return target

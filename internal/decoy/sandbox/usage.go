@@ -1,8 +1,6 @@
 package sandbox
 
 import (
-	"io"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -10,30 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 )
-
-// procDirectory is the /proc of a sandbox.
-type procDirectory struct{ file *os.File }
-
-// useEntry calls use if path can be opened. It never enters the mounts of the
-// synthetic daemons, whose files the attacker can replace.
-func (p procDirectory) useEntry(path string, use func(entry *os.File)) {
-	var entry *os.File
-	useDescriptor(p.file, func(directory int) {
-		how := unix.OpenHow{Flags: unix.O_RDONLY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_XDEV | unix.RESOLVE_NO_SYMLINKS}
-		if descriptor, err := unix.Openat2(directory, path, &how); err == nil {
-			entry = os.NewFile(uintptr(descriptor), path)
-		}
-	})
-	if entry != nil {
-		defer entry.Close()
-		use(entry)
-	}
-}
-
-func (p procDirectory) listNames(path string) (names []string) {
-	p.useEntry(path, func(directory *os.File) { names, _ = directory.Readdirnames(0) }) // the next scan retries
-	return names
-}
 
 // processUsage is what one process of a sandbox consumes.
 type processUsage struct {
@@ -51,14 +25,12 @@ type processUsage struct {
 }
 
 func (p procDirectory) listUsages() (usages []processUsage) {
-	for _, name := range p.listNames(".") {
-		if name[0] < '0' || name[0] > '9' {
-			continue
-		}
-		if stat := p.readFile(name + "/stat"); stat != "" {
+	for _, pid := range p.listPIDs() {
+		if stat := p.readFile(pid + "/stat"); stat != "" {
+			status := p.readFile(pid + "/status")
 			usages = append(usages, processUsage{
-				pid: name, memoryBytes: p.measureMemory(name), cpuTime: parseCPUTime(stat), isRunnable: p.hasRunnableThread(name, stat),
-				isStopped: strings.HasPrefix(trimCommandName(stat), " T"), name: parseCommandName(stat), descriptorTableSize: p.sumValues(name+"/status", "FDSize"),
+				pid: pid, memoryBytes: p.measureMemory(pid, status), cpuTime: parseCPUTime(stat), isRunnable: p.hasRunnableThread(pid, stat),
+				isStopped: strings.HasPrefix(trimCommandName(stat), " T"), name: parseCommandName(stat), descriptorTableSize: sumValues(status, "FDSize"),
 			})
 		}
 	}
@@ -95,15 +67,9 @@ func parseCommandName(stat string) string {
 	return name
 }
 
-func (p procDirectory) readFile(path string) string {
-	var content []byte
-	p.useEntry(path, func(file *os.File) { content, _ = io.ReadAll(file) })
-	return string(content)
-}
-
 func (p procDirectory) killProcess(pid string) {
-	p.useEntry(pid, func(directory *os.File) {
-		_ = unix.PidfdSendSignal(int(directory.Fd()), unix.SIGKILL, nil, 0) // it may have exited
+	p.useDescriptor(pid, func(directory int) {
+		_ = unix.PidfdSendSignal(directory, unix.SIGKILL, nil, 0) // it may have exited
 	})
 }
 
@@ -120,20 +86,20 @@ func parseCPUTime(stat string) (total time.Duration) {
 
 // measureMemory returns the bytes of a process that the kernel cannot reclaim.
 // It asks the first live thread, because the main thread may have exited.
-func (p procDirectory) measureMemory(pid string) uint64 {
-	if size := p.readMemorySize(pid); size > 0 {
+func (p procDirectory) measureMemory(pid, status string) uint64 {
+	if size := parseMemorySize(status); size > 0 {
 		return size
 	}
 	for _, thread := range p.listNames(pid + "/task") {
-		if size := p.readMemorySize(pid + "/task/" + thread); size > 0 {
+		if size := parseMemorySize(p.readFile(pid + "/task/" + thread + "/status")); size > 0 {
 			return size
 		}
 	}
 	return 0
 }
 
-func (p procDirectory) readMemorySize(threadDirectory string) uint64 {
-	return p.sumSizes(threadDirectory+"/status", "RssAnon", "RssShmem", "VmPTE")
+func parseMemorySize(status string) uint64 {
+	return sumValues(status, "RssAnon", "RssShmem", "VmPTE") << 10
 }
 
 // divideSharedPages counts a page that several processes map only once, if usages
@@ -151,18 +117,18 @@ func (p procDirectory) divideSharedPages(usages []processUsage, limitBytes uint6
 		if size := p.sumSizes(usage.pid+"/smaps_rollup", "Pss_Anon", "Pss_Shmem"); size > 0 {
 			usages[index].memoryBytes = size + p.sumSizes(usage.pid+"/status", "VmPTE")
 		} else { // the process, or its main thread, has exited
-			usages[index].memoryBytes = p.measureMemory(usage.pid)
+			usages[index].memoryBytes = p.measureMemory(usage.pid, p.readFile(usage.pid+"/status"))
 		}
 	}
 }
 
 // sumSizes returns the bytes that the lines called names have in the file at path.
 func (p procDirectory) sumSizes(path string, names ...string) uint64 {
-	return p.sumValues(path, names...) << 10
+	return sumValues(p.readFile(path), names...) << 10
 }
 
-func (p procDirectory) sumValues(path string, names ...string) (total uint64) {
-	for line := range strings.Lines(p.readFile(path)) {
+func sumValues(text string, names ...string) (total uint64) {
+	for line := range strings.Lines(text) {
 		if name, value, _ := strings.Cut(line, ":"); slices.Contains(names, name) {
 			total += sumNumbers(10, strings.Trim(value, " \t\nkB"))
 		}

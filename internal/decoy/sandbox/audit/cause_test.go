@@ -12,7 +12,7 @@ func TestJobThatHasNotYetReplacedItsInputKeepsItsLine(t *testing.T) {
 	var names []string
 	entries := map[string]string{"10/stat": "(sh) S 1 10 10 0 -1", "11/stat": "(sh) R 10 10 10 0 -1", "10/fd/0": "pipe:[1]", "11/fd/0": "pipe:[1]"}
 	readEntry := func(path string) string { return entries[path] }
-	tracker.startLabeling(&processTree{ProcDirectory: ProcDirectory{ListNames: func(string) []string { return names }, ReadFile: readEntry, ReadLink: readEntry}})
+	tracker.startLabeling(&processTree{ProcDirectory: ProcDirectory{ListPIDs: func() []string { return names }, ReadFile: readEntry, ReadLink: readEntry}})
 	for input, running := range [][]string{nil, {"10"}, {"10", "11"}} {
 		names = running
 		tracker.beginCause(&cause{Cause: event.Cause{Input: input}}, input > 0)

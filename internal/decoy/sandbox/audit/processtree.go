@@ -9,9 +9,9 @@ import (
 
 // ProcDirectory is the /proc of a sandbox. Its functions return zero values for an entry that cannot be read.
 type ProcDirectory struct {
-	ListNames func(path string) []string
-	ReadFile  func(path string) string
-	ReadLink  func(path string) string
+	ListPIDs func() []string
+	ReadFile func(path string) string
+	ReadLink func(path string) string
 }
 
 // processTree names processes by their ids in the sandbox.
@@ -42,7 +42,7 @@ func (p *processTree) convertThreadID(threadID int) (pid int) {
 }
 
 func (p *processTree) listProcesses() (pids []int) {
-	for _, name := range p.ListNames(".") {
+	for _, name := range p.ListPIDs() {
 		if pid, err := strconv.Atoi(name); err == nil {
 			pids = append(pids, pid)
 		}
