@@ -129,6 +129,11 @@ func (s *session) Read() (protocol.Message, error) {
 	}
 }
 
+// GetOutputs implements shell.OutputQueue.
+func (s *session) GetOutputs() (<-chan protocol.Message, <-chan struct{}) {
+	return s.outputs, s.ctx.Done()
+}
+
 func (s *session) Write(inputs ...protocol.Message) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()

@@ -22,10 +22,18 @@ const (
 	maxTokenSize = 256
 )
 
+// OutputQueue is a connection whose outputs wait in a channel. DelimitTerminals reads
+// that itself, which spares a goroutine and its wakeup for each output.
+type OutputQueue interface {
+	// GetOutputs also returns a channel that is closed once Read no longer blocks.
+	GetOutputs() (outputs <-chan protocol.Message, ended <-chan struct{})
+}
+
 // delimiter is the result of DelimitTerminals.
 type delimiter struct {
 	conn      protocol.Conn
-	received  chan protocol.Message // closed by receiveOutput, after it sets readErr
+	received  <-chan protocol.Message // receiveOutput closes its own, after it sets readErr
+	ended     <-chan struct{}         // nil unless conn is an OutputQueue
 	readErr   error
 	lookahead *protocol.Message // owned by Read
 	timer     *time.Timer       // wakes Read
@@ -49,7 +57,6 @@ type delimiter struct {
 func DelimitTerminals(conn protocol.Conn) protocol.Conn {
 	d := &delimiter{
 		conn:      conn,
-		received:  make(chan protocol.Message, readAheadCount),
 		timer:     time.NewTimer(promptTimeout),
 		closed:    make(chan struct{}),
 		terminals: make(map[uint32]*queuingTerminal),
@@ -57,19 +64,25 @@ func DelimitTerminals(conn protocol.Conn) protocol.Conn {
 		outputProcessed: make(chan struct{}, 1),
 	}
 	d.timer.Stop()
-	go d.receiveOutput()
+	if queue, ok := conn.(OutputQueue); ok {
+		d.received, d.ended = queue.GetOutputs()
+	} else {
+		received := make(chan protocol.Message, readAheadCount)
+		d.received = received
+		go d.receiveOutput(received)
+	}
 	return DeferCloses(d)
 }
 
-func (d *delimiter) receiveOutput() {
-	defer close(d.received)
+func (d *delimiter) receiveOutput(received chan<- protocol.Message) {
+	defer close(received)
 	for {
 		var message protocol.Message
 		if message, d.readErr = d.conn.Read(); d.readErr != nil {
 			return
 		}
 		select {
-		case d.received <- message:
+		case received <- message:
 		case <-d.closed:
 			d.readErr = net.ErrClosed
 			return
@@ -91,6 +104,12 @@ func (d *delimiter) Read() (protocol.Message, error) {
 		case message, ok := <-d.received:
 			if !ok {
 				return protocol.Message{}, d.readErr
+			}
+			d.processOutput(d.mergeAvailable(message))
+		case <-d.ended:
+			message, err := d.conn.Read()
+			if err != nil {
+				return protocol.Message{}, err
 			}
 			d.processOutput(d.mergeAvailable(message))
 		case <-d.timer.C:
