@@ -12,6 +12,7 @@ import (
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/decoy/sandbox/audit"
+	"decoysplice/internal/decoy/statedelta"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/shell"
@@ -115,6 +116,30 @@ func BenchmarkTerminalLine(b *testing.B) {
 	for b.Loop() {
 		client.typeLine("echo line >> /tmp/lines")
 	}
+}
+
+// BenchmarkReplayedLine pauses between the lines of a follower, so that each wakes idle CPUs.
+func BenchmarkReplayedLine(b *testing.B) {
+	const line, flags = "echo line >> /tmp/lines", protocol.Interactive | protocol.Stream | protocol.Emulated
+	machine, content := startMachine(b, Options{}), ""
+	slot, client := openFollower(b, machine, newBinding("ssh", "root"))
+	client.startTerminal()
+	before := measureCPUTime()
+	for b.Loop() {
+		testenv.RequireNoError(b, client.conn.Write(
+			protocol.Message{Channel: client.channel, Kind: shell.KindData, Flags: flags, Data: []byte(line)},
+			protocol.Message{Channel: client.channel, Kind: shell.KindData, Flags: flags | protocol.Submit, Data: []byte("\r"), Command: line}))
+		client.readExchange()
+		b.StopTimer()
+		content += "line\n"
+		client.expectDelta(statedelta.Operation{Kind: statedelta.SetAttributes, Path: "/tmp/lines", Attributes: describeContent(content)})
+		time.Sleep(2 * time.Millisecond)
+		b.StartTimer()
+	}
+	client.expectVerdict("")
+	slot.Close()
+	machine.Close()
+	b.ReportMetric(float64(measureCPUTime()-before)/float64(b.N), "cpu-ns/op")
 }
 
 func BenchmarkUpload(b *testing.B) {

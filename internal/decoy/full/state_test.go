@@ -168,6 +168,35 @@ func TestFollowerTakesTimesAndVolatileContentsBeforeItsNextCommand(t *testing.T)
 	})
 }
 
+func TestReplayedPlainWritesKeepTimesContentsAndPIDs(t *testing.T) {
+	machine := startMachine(t, Options{})
+	_, follower := openFollower(t, machine, newBinding("ssh", "root"))
+	live, content := logIn(t, machine, "root"), ""
+	follower.startTerminal()
+	live.startTerminal()
+	typeLine := func(line string, operations ...statedelta.Operation) {
+		live.typeLine(line)
+		follower.typeLine(line)
+		follower.expectDelta(operations...)
+	}
+	for index := range 100 {
+		content += fmt.Sprintln(index)
+		typeLine(fmt.Sprint("echo ", index, " >> /tmp/a"), describeNewFile("/tmp/a", content)...)
+	}
+	typeLine("date +%s > /tmp/time", statedelta.Operation{Kind: statedelta.Replace, Path: "/tmp/time", Data: []byte("17\n")},
+		statedelta.Operation{Kind: statedelta.SetAttributes, Path: "/tmp/time", Attributes: describeContent("17\n")})
+	typeLine("echo a >> /tmp/time", describeNewFile("/tmp/time", "17\na\n")...)
+	expectMatch(t, follower.typeLine("stat -c %Y /tmp/a /tmp/time; cat /tmp/time"), `\n1700000000\r\n1700000000\r\n17\r\na\r\n`)
+	live.typeLine("true")
+	if actual, expected := follower.typeLine("readlink /proc/self"), live.typeLine("readlink /proc/self"); actual != expected {
+		t.Errorf("the follower printed %q, expected %q", actual, expected)
+	}
+	follower.expectVerdict("")
+	typeLine("echo b > /tmp/b", describeNewFile("/tmp/b", "other\n")...)
+	typeLine("echo c > /tmp/c", describeNewFile("/tmp/c", "c\n")...)
+	follower.expectVerdict(`"/tmp/b" has 2 bytes, expected 6`)
+}
+
 func TestAccountThatALateReplayBackdatesIsNoDifference(t *testing.T) {
 	requireHostRoot(t)
 	runForEachShell(t, func(t *testing.T, openSession func(string) *shellClient) {

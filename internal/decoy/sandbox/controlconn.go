@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,6 +24,9 @@ type controlConn struct {
 	// sendMutex is held for reading while a request is sent.
 	sendMutex sync.RWMutex
 	isRevoked bool
+
+	// postCount counts the calls of post. A reply has followed confirmedCount of them.
+	postCount, confirmedCount atomic.Uint64
 }
 
 // revoke makes all further requests fail, and returns a new connection to the peer.
@@ -67,8 +71,12 @@ func (c *controlConn) close() { c.socket.Close() }
 // post sends request with copies of descriptors, and does not wait. If the
 // request fails, the peer logs the error and exits.
 func (c *controlConn) post(request control.Request, descriptors ...int) error {
+	defer c.postCount.Add(1)
 	return c.sendPacket(control.EncodeRequest(request, true), descriptors)
 }
+
+// hasPendingPosts reports whether the peer may not have served each posted request.
+func (c *controlConn) hasPendingPosts() bool { return c.postCount.Load() != c.confirmedCount.Load() }
 
 func (c *controlConn) sendPacket(packet []byte, descriptors []int) error {
 	c.sendMutex.RLock()
@@ -106,6 +114,7 @@ func (c *controlConn) call(ctx context.Context, request control.Request, descrip
 	})()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	postCount := c.postCount.Load()
 	if err := c.sendPacket(control.EncodeRequest(request, false), descriptors); err != nil {
 		return control.Reply{}, err
 	}
@@ -114,7 +123,7 @@ func (c *controlConn) call(ctx context.Context, request control.Request, descrip
 		control.CloseDescriptors(reply.Descriptors...)
 		return control.Reply{}, fmt.Errorf("receive control reply: %w", errors.Join(ctx.Err(), err))
 	}
-	if reply.Error != "" {
+	if c.confirmedCount.Store(postCount); reply.Error != "" {
 		return control.Reply{}, requestError(reply.Error)
 	}
 	return reply, nil

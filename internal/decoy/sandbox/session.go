@@ -137,7 +137,7 @@ func (s *session) GetOutputs() (<-chan protocol.Message, <-chan struct{}) {
 func (s *session) Write(inputs ...protocol.Message) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	for _, input := range inputs {
+	for _, input := range joinPlainWrites(inputs) {
 		switch {
 		case s.ctx.Err() != nil:
 			return net.ErrClosed
@@ -191,7 +191,9 @@ func (s *session) handleInput(input protocol.Message) error {
 		s.latestChannel, s.latestStartTime = current, time.Now()
 		return current.start(input, s.plan.Advance())
 	}
-	if startsProgram || input.Has(protocol.Submit) {
+	if isPlainWrite(input) && !s.sandbox.control.hasPendingPosts() {
+		s.plan.Advance()
+	} else if startsProgram || input.Has(protocol.Submit) {
 		// Only a process in the PID namespace can do this, and the input must follow it.
 		if _, err := s.sandbox.call(s.sandbox.ctx, &control.RaiseLastPID{PID: s.plan.Advance()}, 0); err != nil {
 			return err

@@ -20,6 +20,8 @@ const (
 	batchSizeLimit = 512 << 10
 	// inlineBatchSizeLimit is the size up to which a request holds its deltas, which spares a file and its mapping.
 	inlineBatchSizeLimit = 32 << 10
+	// deferredBatchSizeLimit bounds what plain writes leave to the state check, for which a trigger waits.
+	deferredBatchSizeLimit = 2 << 10
 	// directoryCountLimit bounds the channels whose directories are remembered.
 	directoryCountLimit = 2 * maxChannelCount
 )
@@ -83,6 +85,11 @@ func (s *sessionState) ExpectDelta(encoded []byte) error {
 		return s.sendBatch()
 	}
 	return err
+}
+
+// mayDeferBatch reports whether input can precede the expected deltas of earlier commands.
+func (s *sessionState) mayDeferBatch(input protocol.Message) bool {
+	return len(s.deltas) < deferredBatchSizeLimit && !s.hasVolatileContent && isPlainWrite(input)
 }
 
 func (s *sessionState) sendAppliedDeltas() error {

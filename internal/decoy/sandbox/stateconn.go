@@ -92,7 +92,7 @@ func isCommand(input protocol.Message) bool {
 
 func (c *stateConn) needsPreparation(input protocol.Message) bool {
 	hasBatch := len(c.state.deltas) > 0
-	return hasBatch && !c.state.batch.IsExpected || isCommand(input) && (hasBatch || c.needsBaseline)
+	return hasBatch && !c.state.batch.IsExpected || isCommand(input) && (c.needsBaseline || hasBatch && !c.state.mayDeferBatch(input))
 }
 
 func (c *stateConn) prepareInput(input protocol.Message) error {

@@ -89,13 +89,25 @@ func (l *leg) Write(inputs ...protocol.Message) error {
 			}
 		}
 		if delay := l.recordInput(input); delay != 0 {
-			held = append(held, heldCommand{index, time.Now().Add(delay)})
+			held = append(held, heldCommand{l.findCommandStart(inputs[:index+1]), time.Now().Add(delay)})
 		}
 	}
 	if err := releaseCommands(); err != nil {
 		return err
 	}
 	return l.conn.Write(inputs[writtenCount:]...)
+}
+
+// findCommandStart returns the index from which the last of inputs is held. A replayed line of a
+// full machine's terminal is held with its text.
+func (l *leg) findCommandStart(inputs []protocol.Message) int {
+	index := len(inputs) - 1
+	if l.isFullShell && index > 0 && inputs[index].Has(protocol.Emulated) {
+		if keys := inputs[index-1]; keys.Has(protocol.Interactive) && !keys.Has(protocol.Submit) && keys.Channel == inputs[index].Channel {
+			return index - 1
+		}
+	}
+	return index
 }
 
 // isConcurrent reports whether input belongs to a replayed exec channel of a full machine. Such
