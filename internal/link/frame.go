@@ -21,8 +21,9 @@ package link
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
+
+	jsonv1 "github.com/go-json-experiment/json/v1"
 )
 
 // Version is the version of the link protocol and of the message encoding.
@@ -126,7 +127,7 @@ func (f Frame) Decode(expected FrameType, value any) error {
 	if f.Type != expected {
 		return newTypeError(f.Type)
 	}
-	if err := json.Unmarshal(f.Payload, value); err != nil {
+	if err := jsonv1.Unmarshal(f.Payload, value); err != nil {
 		return fmt.Errorf("link frame of type %d: %w", f.Type, err)
 	}
 	return nil

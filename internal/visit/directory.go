@@ -1,7 +1,6 @@
 package visit
 
 import (
-	"encoding/json"
 	"net"
 	"net/netip"
 	"reflect"
@@ -9,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	jsonv1 "github.com/go-json-experiment/json/v1"
 	"golang.org/x/time/rate"
 
 	"decoysplice/internal/cluster/config"
@@ -186,7 +186,7 @@ func (c *memberConn) Write(messages ...protocol.Message) error {
 	}
 	for _, message := range messages {
 		var next request
-		if err := json.Unmarshal(message.Data, &next); err != nil {
+		if err := jsonv1.Unmarshal(message.Data, &next); err != nil {
 			return err
 		}
 		c.applyRequestLocked(next)

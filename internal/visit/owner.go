@@ -1,9 +1,10 @@
 package visit
 
 import (
-	"encoding/json"
 	"slices"
 	"time"
+
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"decoysplice/internal/base/backoff"
 	"decoysplice/internal/base/sleep"
@@ -98,7 +99,7 @@ func (o *ownerLink) readViews(conn protocol.Conn) {
 		message, err := conn.Read()
 		var next view
 		if err == nil {
-			err = json.Unmarshal(message.Data, &next)
+			err = jsonv1.Unmarshal(message.Data, &next)
 		}
 		if err != nil {
 			return

@@ -11,6 +11,8 @@ import (
 	"reflect"
 	"regexp"
 	"unicode/utf8"
+
+	jsonv1 "github.com/go-json-experiment/json/v1"
 )
 
 var byteEscape = regexp.MustCompile(`‹\\x[0-9a-f]{2}›`)
@@ -26,7 +28,7 @@ func Marshal(value any) ([]byte, error) {
 
 // Unmarshal is the inverse of Marshal. target must be a pointer.
 func Unmarshal(encoded []byte, target any) error {
-	err := json.Unmarshal(encoded, target)
+	err := jsonv1.Unmarshal(encoded, target)
 	if err == nil && hasByteEscape(encoded) {
 		decoded := reflect.ValueOf(target).Elem()
 		decoded.Set(mapStrings(decoded, DecodeText))
