@@ -62,6 +62,7 @@ func newAgentCommand() *cobra.Command {
 
 func runAgent(command *cobra.Command, process roleProcess, decoyThread *namespace.Thread) error {
 	defer reserveHeapHeadroom()()
+	relaxTimers()
 	go processors.AdaptCount(command.Context())
 	self, err := config.Find(process.deployment.Agents, process.node.Name)
 	if err != nil {

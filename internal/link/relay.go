@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"decoysplice/internal/base/stack"
 	"decoysplice/internal/protocol"
 )
 
@@ -53,6 +54,7 @@ func (l *serverLeg) relaySession(session protocol.Conn) error {
 		}
 	})
 	go func() {
+		stack.Grow()
 		defer close(r.outputDone)
 		if err := r.copyOutput(); err != nil {
 			l.cancel(err)

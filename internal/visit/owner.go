@@ -8,6 +8,7 @@ import (
 
 	"decoysplice/internal/base/backoff"
 	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/base/stack"
 	"decoysplice/internal/protocol"
 )
 
@@ -73,6 +74,7 @@ func (o *ownerLink) setIntent(next intent) {
 
 // maintainMembership joins again after each failure, until the member leaves.
 func (o *ownerLink) maintainMembership() {
+	stack.Grow()
 	m := o.member
 	defer o.silenceTimer.Stop()
 	retry := backoff.Backoff{Minimum: 250 * time.Millisecond, Maximum: time.Second}
@@ -158,6 +160,7 @@ func (o *ownerLink) startWriterLocked() {
 }
 
 func (o *ownerLink) writeRequests() {
+	stack.Grow()
 	m := o.member
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
