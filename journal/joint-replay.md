@@ -15,6 +15,8 @@ names its new slot in the visit's record. The others open a follower there. Each
 The leader's state check therefore covers every entry, whoever made it. It commits once all have verified every reply. A participant that diverges or leaves
 removes itself, and the leader starts again in a new slot, with that one's writes as deltas. If the leader diverges, or nothing advances for 5 s, it is handed off alone.
 
+A handoff that only reunites a visit is also a joint replay. If that fails, all connections stay on their emulators.
+
 **Expected, and not needed.**
 
 - A look-ahead from a command to its delta. Waiting before all inputs since the previous marker is as correct, since reads of one version commute.

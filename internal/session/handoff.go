@@ -30,6 +30,8 @@ type handoffState struct {
 	prefersWholeVM bool
 	// isNearLimit is set once escalateBeforeLimit has applied.
 	isNearLimit bool
+	// isRequired is set by any trigger other than visitTrigger.
+	isRequired bool
 }
 
 // Escalate starts a handoff that no input has triggered.
@@ -56,6 +58,7 @@ func (m *Machine) HandleLegClaimed(id LegID) {
 // phase is the longer kind.
 func (m *Machine) beginHold(phase handoffPhase, trigger *rules.Trigger, command string, minimumTimeout time.Duration) {
 	h := &m.handoff
+	h.isRequired = h.isRequired || trigger != visitTrigger
 	if m.tier == protocol.Full || m.closeReason != "" || h.phase == phase || h.phase == phaseHoldingFailure || h.phase == phaseFailed {
 		return
 	}
@@ -97,6 +100,10 @@ func (m *Machine) advanceHandoff() {
 	}
 	switch {
 	case h.phase == phaseCommitted:
+	case h.phase.isPending() && m.isHandoffDeclined():
+		if h.phase.isHolding() {
+			m.abortHandoff("divergence: another connection of the visit cannot follow")
+		}
 	case m.isHandoffPossible():
 		m.manageTargets()
 	case h.phase == phaseLate:

@@ -106,8 +106,17 @@ func (m *Machine) getJointRole(l *leg) jointRole {
 // needsJointReplay reports whether a handoff by itself would close other connections.
 func (m *Machine) needsJointReplay() bool {
 	v := &m.visit
-	return v.status.Joint.HasPeers && !m.isLeaderOfVisit() && !v.joint.hasFailed && m.handoff.phase.isPending() && m.HoldsToken() && m.hasConfirmedToken()
+	return v.status.Joint.HasPeers && (!m.isLeaderOfVisit() || m.isHandoffOptional()) && !v.joint.hasFailed && !m.isHandoffDeclined() &&
+		m.handoff.phase.isPending() && m.HoldsToken() && m.hasConfirmedToken()
 }
+
+// isHandoffOptional reports whether a handoff would serve only to reunite a split visit.
+func (m *Machine) isHandoffOptional() bool {
+	return !m.handoff.isRequired && m.visit.status.IsSplit && !m.visit.isStale
+}
+
+// isHandoffDeclined reports whether such a handoff is known to leave another connection behind.
+func (m *Machine) isHandoffDeclined() bool { return m.visit.reunion.hasFailed && m.isHandoffOptional() }
 
 // beginJointRole precedes the opening of l, a target.
 func (m *Machine) beginJointRole(l *leg, role jointRole, replayID string) {
@@ -170,10 +179,14 @@ func (m *Machine) joinReplay(replayID string) {
 func (m *Machine) leadJointReplay(target *leg) {
 	j, status := &m.visit.joint, m.visit.status.Joint
 	switch {
-	case !m.HoldsToken() || status.ID == j.replayID && status.IsCanceled:
+	case !m.HoldsToken():
+		m.endJointRole()
+	case status.ID == j.replayID && status.IsCanceled:
+		m.visit.reunion.hasFailed = true
 		m.endJointRole()
 	case target == nil || j.replayID != "" && m.isJointReplayStalled(target, jointReplayTimeout):
-		j.hasFailed = j.replayID != ""
+		j.hasFailed = j.replayID != "" && !m.isHandoffOptional()
+		m.visit.reunion.hasFailed = m.visit.reunion.hasFailed || j.replayID != ""
 		m.endJointRole()
 	case j.replayID == "" && target.isOpen():
 		j.replayID, j.changeTime, m.changed = m.options.Visit.BeginJointReplay(target.id), m.now, true
@@ -306,7 +319,7 @@ func (m *Machine) awaitsPeers(target *leg) bool {
 	case jointParticipant:
 		return !m.visit.isStale
 	default:
-		return m.needsJointReplay()
+		return m.needsJointReplay() || m.isHandoffDeclined()
 	}
 }
 

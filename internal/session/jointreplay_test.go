@@ -127,3 +127,40 @@ func (w *jointModel) runScenario(directory string, fault jointFault) error {
 	}
 	return nil
 }
+
+// A free slot reunites readers. If one of them diverges there, all stay on their emulators.
+func TestReunionLeavesNoConnectionBehind(t *testing.T) {
+	directory := t.TempDir()
+	for seed := range *jointSeedCount {
+		w := &jointModel{Rand: rand.New(rand.NewPCG(seed, 0)), slots: map[visit.Slot]*[]string{}}
+		if err := w.runReunion(directory, seed%2 == 0); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func (w *jointModel) runReunion(directory string, hasDivergence bool) error {
+	w.addConnection(directory)
+	w.addConnection(directory)
+	for _, c := range w.connections {
+		if err := c.runCommand("read", nil); err != nil {
+			return err
+		}
+	}
+	w.hasFreeSlot, w.connections[w.IntN(2)].isIrreproducible = true, hasDivergence
+	for _, c := range w.connections {
+		c.runStep(func() { c.visitStatus.MayReunite, c.lacksFreeSlot = true, false })
+	}
+	w.runUntil(func() bool { return false })
+	var confirmed []string
+	for _, c := range w.connections {
+		confirmed = append(confirmed, c.sessionID)
+		if err := c.runCommand("write "+c.sessionID, confirmed); err != nil {
+			return err
+		}
+		if isInSlot := c.machine.GetTier() == protocol.Full; isInSlot == hasDivergence {
+			return fmt.Errorf("%s has isInSlot %t, with hasDivergence %t", c.sessionID, isInSlot, hasDivergence)
+		}
+	}
+	return nil
+}

@@ -145,6 +145,8 @@ func (m *Machine) isReplayable() bool {
 // reunionState spaces the attempts to move a split visit to one slot.
 type reunionState struct {
 	nextTime, retryDelay time.Duration
+	// hasFailed is set once a joint replay that the session has led was canceled, has diverged or has timed out.
+	hasFailed bool
 }
 
 // advanceReunion hands off as soon as a slot is free. After further writes, the other connections' replays might diverge.
@@ -152,7 +154,7 @@ func (m *Machine) advanceReunion() {
 	const pollInterval, retryDelayLimit = 250 * time.Millisecond, time.Minute
 	r := &m.visit.reunion
 	switch {
-	case !m.visit.status.MayReunite || !m.isReplayable() || m.handoff.phase.isHolding():
+	case !m.visit.status.MayReunite || r.hasFailed || !m.isReplayable() || m.handoff.phase.isHolding():
 		r.nextTime = max(r.nextTime, m.now+pollInterval)
 		return
 	case m.now < r.nextTime:
@@ -160,8 +162,8 @@ func (m *Machine) advanceReunion() {
 		r.nextTime = m.now + pollInterval
 	case m.acquireToken():
 		r.retryDelay = min(max(2*r.retryDelay, time.Second), retryDelayLimit)
-		r.nextTime = m.now + r.retryDelay
-		m.yieldToSlot(visitTrigger)
+		r.nextTime, m.visit.isYielding = m.now+r.retryDelay, true
+		m.beginHold(phaseHoldingTrigger, visitTrigger, "", m.options.UnsupportedTimeout) // Input would pass the token on, which ends a joint replay.
 	}
 	m.scheduleWakeup(r.nextTime)
 }

@@ -18,7 +18,7 @@ whose replies on an emulator lack the other connection.
 
 **Since writes are deltas,** the two terminals could stay on their emulators and both work, which they do if one has written before a slot is free.
 Without the move to a slot, though, the first escalation after a write closes every reader that has seen the earlier state, which is the more common case.
-Either terminal can be the one that moves.
+Either terminal can be the one that moves. That move is now a joint replay, and is given up if one of them diverges, so only an escalation closes a terminal.
 
 A connection that had written could not follow another either. In 8d213c5, a second writer waited up to 50 s for a slot instead, so after a short shortage both worked.
 
@@ -31,6 +31,6 @@ A connection that had written could not follow another either. In 8d213c5, a sec
 
 The last is the [joint replay](../joint-replay.md), which fixes the case of two writers. It does not cover `tty`, or PIDs that both emulators gave out.
 
-`TestKnownIssueOfATerminalThatCannotFollowIntoASlot` expects the close.
+`TestKnownIssueOfATerminalThatCannotFollowIntoASlot` expects that close. Its first half and `TestReunionLeavesNoConnectionBehind` cover the move without an escalation.
 
 **Second reader** (a model, by reading). Not agreed: nothing here shows that no fix exists. The file names untried ones.

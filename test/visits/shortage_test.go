@@ -159,7 +159,7 @@ func TestTerminalsThatHaveWrittenWithoutASlotStayOnTheirEmulators(t *testing.T) 
 	}
 }
 
-// The known issue reunion-1: only one of the terminals can be /dev/pts/0 in a slot.
+// Only one of the terminals can be /dev/pts/0 in a slot.
 func TestKnownIssueOfATerminalThatCannotFollowIntoASlot(t *testing.T) {
 	t.Parallel()
 	v := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
@@ -169,20 +169,22 @@ func TestKnownIssueOfATerminalThatCannotFollowIntoASlot(t *testing.T) {
 		terminals = append(terminals, v.openMultiplexer().openChannel(""))
 		terminals[len(terminals)-1].exchangeText("tty\r", "~# ")
 	}
-	earlierCount := v.countCommits("handoff")
 	v.RunCLI(t, "drain", "full-1", "--undo")
-	testenv.WaitUntil(t, "a connection is handed off", func() bool { return v.countCommits("handoff") > earlierCount })
-	var confirmed []string
+	testenv.WaitUntil(t, "a joint replay diverges", func() bool { return v.sumCounters("handoff_aborts_total", "divergence") > 0 })
+
+	t.Log("a free slot closes neither terminal")
 	for index, terminal := range terminals {
-		fmt.Fprintf(terminal.stdin, "echo %d >> /tmp/f\r", index)
-		if _, err := terminal.output.ReadString('#'); err == nil {
-			confirmed = append(confirmed, fmt.Sprint(index))
-		}
+		terminal.exchangeText(fmt.Sprintf("echo %d >> /tmp/f\r", index), "~# ")
 	}
-	if len(confirmed) != 1 {
-		t.Fatalf("the confirmed writes are %q, expected one close", confirmed)
+	terminals[0].exchangeText("cat /tmp/f\r", "0\r\n1\r\n")
+
+	t.Log("the known issue reunion-1: an escalation does")
+	terminals[0].exchangeText(trigger+"\r", triggerReply+"\r\n")
+	fmt.Fprint(terminals[1].stdin, "echo 2 >> /tmp/f\r")
+	if output, err := terminals[1].output.ReadString('#'); err == nil {
+		t.Fatalf("output is %q, expected a close", output)
 	}
-	v.expectOnce("cat /tmp/f", confirmed[0])
+	v.expectOnce("cat /tmp/f", "0\n1")
 }
 
 func TestFileInPlaceOfAHomeDirectoryPreventsNoHandoff(t *testing.T) {
