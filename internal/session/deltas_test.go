@@ -44,6 +44,7 @@ func (h *harness) ReleaseToken(kind ReleaseKind) {
 // The methods of JointVisit are not called without VisitStatus.Joint.
 func (h *harness) BeginJointReplay(LegID) string        { panic("unexpected joint replay") }
 func (h *harness) CancelJointReplay(string)             { panic("unexpected joint replay") }
+func (h *harness) RemoveAbsentPeers(string)             { panic("unexpected joint replay") }
 func (h *harness) JoinReplay(string) bool               { panic("unexpected joint replay") }
 func (h *harness) LeaveJointReplay()                    { panic("unexpected joint replay") }
 func (h *harness) ReportProgress(string, JointProgress) { panic("unexpected joint replay") }

@@ -188,6 +188,10 @@ func (c *modelConnection) CancelJointReplay(replayID string) {
 	c.changeState(func(state *visit.State) { state.JointReplay.Cancel(c.sessionID, replayID) })
 }
 
+func (c *modelConnection) RemoveAbsentPeers(replayID string) {
+	c.changeState(func(state *visit.State) { state.JointReplay.RemoveAbsent(replayID) })
+}
+
 func (c *modelConnection) JoinReplay(replayID string) (isJoined bool) {
 	if isJoined = c.view.JointReplay.CanJoin(c.sessionID, replayID); isJoined {
 		c.nextSlot = c.view.JointReplay.Slot

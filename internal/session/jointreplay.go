@@ -26,6 +26,8 @@ type JointVisit interface {
 	BeginJointReplay(id LegID) (replayID string)
 	// CancelJointReplay ends replayID if the session leads it, and otherwise asks the leader to.
 	CancelJointReplay(replayID string)
+	// RemoveAbsentPeers is LeaveJointReplay on behalf of the connections that have not joined replayID.
+	RemoveAbsentPeers(replayID string)
 	// JoinReplay makes the next full leg open in the slot of replayID. It reports false if that replay has ended,
 	// or if a lost proxy has already replayed the session there.
 	JoinReplay(replayID string) (isJoined bool)
@@ -38,7 +40,7 @@ type JointVisit interface {
 // JointProgress is visit.ReplayProgress.
 type JointProgress struct {
 	ReachedVersion, WrittenVersion uint64
-	IsSynchronized                 bool
+	HasJoined, IsSynchronized      bool
 }
 
 // JointStatus is what the caller knows about joint replays.
@@ -184,6 +186,10 @@ func (m *Machine) leadJointReplay(target *leg) {
 	case status.ID == j.replayID && status.IsCanceled:
 		m.visit.reunion.hasFailed = true
 		m.endJointRole()
+	case target != nil && status.ID == j.replayID && j.replayID != "" && !status.Peers.HasJoined && m.isJointReplayStalled(target, jointReplayTimeout):
+		m.options.Visit.RemoveAbsentPeers(j.replayID)
+		m.visit.reunion.hasFailed = true
+		m.endJointRole()
 	case target == nil || j.replayID != "" && m.isJointReplayStalled(target, jointReplayTimeout):
 		j.hasFailed = j.replayID != "" && !m.isHandoffOptional()
 		m.visit.reunion.hasFailed = m.visit.reunion.hasFailed || j.replayID != ""
@@ -207,6 +213,9 @@ func (m *Machine) followJointReplay(target *leg) {
 		m.endJointRole()
 	case m.isJointReplayStalled(target, 2*jointReplayTimeout): // The leader's proxy may be lost.
 		m.endJointRole()
+	case target.isOpen() && !j.reported.HasJoined:
+		j.reported.HasJoined, m.changed = true, true
+		m.options.Visit.ReportProgress(j.replayID, j.reported)
 	case target.isCaughtUp():
 		if target.verifyOpenExchanges(); target.replay.mismatch != nil && m.isJointReplayStalled(target, jointReplayTimeout/2) {
 			m.dropDivergedFollower(target, target.replay.mismatch)
@@ -232,7 +241,7 @@ func (m *Machine) reportJointProgress(l *leg, reachedVersion uint64) {
 		j.cursor.needsCheck, l.check.hasUnconfirmedDeltas = false, true
 		l.confirmDeltas()
 	}
-	progress := JointProgress{ReachedVersion: reachedVersion, WrittenVersion: j.cursor.ownVersion, IsSynchronized: l.isSynchronized()}
+	progress := JointProgress{ReachedVersion: reachedVersion, WrittenVersion: j.cursor.ownVersion, HasJoined: true, IsSynchronized: l.isSynchronized()}
 	if j.role == jointLeader {
 		progress.WrittenVersion = j.cursor.version
 	}

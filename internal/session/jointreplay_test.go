@@ -20,18 +20,18 @@ var jointSeedCount = flag.Uint64("joint-seeds", 500, "number of seeds of each ca
 type jointFault struct {
 	inject func(*modelConnection)
 	// sparesOthers is set if all remaining connections must reach the slot.
-	sparesOthers bool
+	sparesOthers    bool
+	precedesTrigger bool
 }
 
 func TestJointReplayModel(t *testing.T) {
 	for name, fault := range map[string]jointFault{
-		"no fault":   {sparesOthers: true},
-		"divergence": {inject: func(c *modelConnection) { c.isIrreproducible = true }, sparesOthers: true},
-		"disconnect": {inject: func(c *modelConnection) { c.runStep(func() { c.machine.HandleDisconnect(c.world.now, "reset") }) }, sparesOthers: true},
-		"move":       {inject: func(c *modelConnection) { c.runStep(c.machine.HandleMove) }, sparesOthers: true},
-		"lost proxy": {inject: func(c *modelConnection) {
-			c.isSilent = !slices.Contains(c.world.tokenQueue, c) && !c.machine.HoldsToken()
-		}},
+		"no fault":           {sparesOthers: true},
+		"divergence":         {inject: func(c *modelConnection) { c.isIrreproducible = true }, sparesOthers: true},
+		"disconnect":         {inject: func(c *modelConnection) { c.runStep(func() { c.machine.HandleDisconnect(c.world.now, "reset") }) }, sparesOthers: true},
+		"move":               {inject: func(c *modelConnection) { c.runStep(c.machine.HandleMove) }, sparesOthers: true},
+		"lost proxy":         {inject: (*modelConnection).loseProxy},
+		"proxy lost earlier": {inject: (*modelConnection).loseProxy, sparesOthers: true, precedesTrigger: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -44,6 +44,11 @@ func TestJointReplayModel(t *testing.T) {
 			}
 		})
 	}
+}
+
+// loseProxy spares a holder of the token, which the model's owners would never take back.
+func (c *modelConnection) loseProxy() {
+	c.isSilent = !slices.Contains(c.world.tokenQueue, c) && !c.machine.HoldsToken()
 }
 
 func (w *jointModel) addConnection(directory string) {
@@ -104,7 +109,11 @@ func (w *jointModel) runScenario(directory string, fault jointFault) error {
 	if w.hasFreeSlot = true; fault.inject != nil {
 		faulty := open[1]
 		open = slices.Delete(open, 1, 2)
-		w.scheduleEvent(w.now+time.Duration(w.Int64N(int64(300*time.Millisecond))), func() { fault.inject(faulty) })
+		if fault.precedesTrigger {
+			fault.inject(faulty)
+		} else {
+			w.scheduleEvent(w.now+time.Duration(w.Int64N(int64(300*time.Millisecond))), func() { fault.inject(faulty) })
+		}
 	}
 	confirmed = append(confirmed, "trigger")
 	if err := open[0].runCommand("trigger", confirmed); err != nil || open[0].machine.GetTier() != protocol.Full {

@@ -27,6 +27,8 @@ type ReplayProgress struct {
 	ReachedVersion uint64 `json:"reached,omitempty"`
 	// WrittenVersion is the last entry that the replay has made in the slot. The leader's covers all entries up to it.
 	WrittenVersion uint64 `json:"written,omitempty"`
+	// HasJoined is set once the connection is open in the slot.
+	HasJoined bool `json:"joined,omitempty"`
 	// IsSynchronized is set if all of the connection's replies are verified.
 	IsSynchronized bool `json:"synchronized,omitempty"`
 }
@@ -49,13 +51,14 @@ func (j JointReplay) HasParticipant(sessionID string) bool { return j.findPartic
 // SummarizePeers combines the participants other than sessionID. The result has their lowest ReachedVersion.
 // Its WrittenVersion is their highest for the leader, and the leader's for any other session.
 func (j JointReplay) SummarizePeers(sessionID string) (progress ReplayProgress, peerCount int) {
-	progress = ReplayProgress{ReachedVersion: math.MaxUint64, IsSynchronized: true}
+	progress = ReplayProgress{ReachedVersion: math.MaxUint64, HasJoined: true, IsSynchronized: true}
 	for _, peer := range j.Participants {
 		if peer.SessionID == "" || peer.SessionID == sessionID {
 			continue
 		}
 		peerCount++
 		progress.ReachedVersion = min(progress.ReachedVersion, peer.ReachedVersion)
+		progress.HasJoined = progress.HasJoined && peer.HasJoined
 		progress.IsSynchronized = progress.IsSynchronized && peer.IsSynchronized
 		if j.Slot.SessionID == sessionID || j.Slot.SessionID == peer.SessionID {
 			progress.WrittenVersion = max(progress.WrittenVersion, peer.WrittenVersion)
@@ -103,6 +106,15 @@ func (j *JointReplay) RemoveParticipant(sessionID string) {
 	if index := j.findParticipant(sessionID); index >= 0 {
 		_ = slices.Delete(j.Participants[:], index, index+1) // It zeroes the last element.
 		j.IsCanceled = j.Slot != Slot{}
+	}
+}
+
+// RemoveAbsent removes those that have not joined replayID, such as the sessions of a lost proxy.
+func (j *JointReplay) RemoveAbsent(replayID string) {
+	for _, listed := range j.Participants {
+		if j.GetID() == replayID && !listed.HasJoined && listed.SessionID != "" && listed.SessionID != j.Slot.SessionID {
+			j.RemoveParticipant(listed.SessionID)
+		}
 	}
 }
 

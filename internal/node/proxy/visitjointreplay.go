@@ -33,6 +33,11 @@ func (e *effects) CancelJointReplay(replayID string) {
 	e.visit.member.ChangeJointReplay(func(replay *visit.JointReplay) { replay.Cancel(sessionID, replayID) })
 }
 
+// RemoveAbsentPeers implements session.JointVisit.
+func (e *effects) RemoveAbsentPeers(replayID string) {
+	e.visit.member.ChangeJointReplay(func(replay *visit.JointReplay) { replay.RemoveAbsent(replayID) })
+}
+
 // JoinReplay implements session.JointVisit.
 func (e *effects) JoinReplay(replayID string) (isJoined bool) {
 	replay := e.visit.member.GetStatus().JointReplay
