@@ -18,6 +18,7 @@ import (
 	"decoysplice/internal/capture/replica"
 	"decoysplice/internal/capture/store"
 	"decoysplice/internal/capture/transport"
+	"decoysplice/internal/cluster/arbiter"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/pki"
 )
@@ -52,6 +53,7 @@ type Node struct {
 	incarnation          uint64
 	auditor              auditor
 	fences               *fenceTable
+	arbiter              *arbiter.Server
 	ring                 atomic.Pointer[replica.Ring]
 	// storage is nil before SetStorage, and adopted before the first adoption.
 	storage             atomic.Pointer[storageSettings]
@@ -107,6 +109,7 @@ func Open(options Options) (*Node, error) {
 		censusWarnings:   rate.Sometimes{Interval: warningInterval},
 		adoptionRequests: make(chan struct{}, 1),
 		scrubRequests:    make(chan struct{}, 1),
+		arbiter:          arbiter.NewServer(),
 		fences:           newFenceTable(opened.LoadFences()),
 		incarnation:      rand.Uint64(),
 		auditor:          auditor{requests: make(chan struct{}, 1), manifest: manifest, isSaved: true},

@@ -38,6 +38,7 @@ var allowedRoles = map[transport.Operation][]pki.Role{
 	transport.OperationFence:         {pki.RoleProxy},
 	transport.OperationListFences:    {pki.RoleProxy, pki.RoleAgent},
 	transport.OperationProbeWriter:   {pki.RoleProxy},
+	transport.OperationArbitrate:     {pki.RoleProxy},
 	transport.OperationReplicate:     {pki.RoleProxy},
 }
 
@@ -105,6 +106,8 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 		return n.serveFenceList(conn, caller, request)
 	case transport.OperationProbeWriter:
 		return conn.SendJSON(n.fences.probeWriter(request.Writer))
+	case transport.OperationArbitrate:
+		return n.arbiter.Serve(conn.GetStream())
 	case transport.OperationReplicate:
 		return n.serveReplication(ctx, conn, request.Query.Scope)
 	case transport.OperationScan:

@@ -93,6 +93,9 @@ func (c *Conn) Close() {
 // ConnectionState returns the TLS state, which identifies the peer.
 func (c *Conn) ConnectionState() tls.ConnectionState { return c.tls.ConnectionState() }
 
+// GetStream returns the connection below the frames.
+func (c *Conn) GetStream() net.Conn { return c.tls }
+
 // SetReadTimeout makes reads fail after timeout, or never if timeout is zero.
 func (c *Conn) SetReadTimeout(timeout time.Duration) {
 	var deadline time.Time

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"strconv"
 	"time"
 
@@ -65,6 +66,8 @@ const (
 	// OperationReplicate makes the node repair its batches of the Query's scope. It is answered
 	// by whether another machine has them all.
 	OperationReplicate Operation = "replicate"
+	// OperationArbitrate is followed by the messages of package arbiter, without frames.
+	OperationArbitrate Operation = "arbitrate"
 	// OperationAudit makes the node look for lost batches and is answered by a Status.
 	OperationAudit Operation = "audit"
 	// OperationAcceptLoss ends the node's reports of the batches that are lost so far,
@@ -182,6 +185,15 @@ func Dial(ctx context.Context, tlsConfig *tls.Config, node config.Node, request 
 		return nil, err
 	}
 	return conn, nil
+}
+
+// DialArbiter connects to the arbiter of node. The connection is closed when ctx ends.
+func DialArbiter(ctx context.Context, tlsConfig *tls.Config, node config.Node) (net.Conn, error) {
+	conn, err := Dial(ctx, tlsConfig, node, Request{Operation: OperationArbitrate})
+	if err != nil {
+		return nil, err
+	}
+	return conn.GetStream(), nil
 }
 
 func (c *Conn) sendRequest(node config.Node, request Request) error {

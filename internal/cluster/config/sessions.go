@@ -26,7 +26,11 @@ type Sessions struct {
 	// LeaseGracePeriod is how long a slot waits for a proxy, agent or decoy host
 	// that is paused or cut off. It takes effect when a proxy or agent starts.
 	LeaseGracePeriod time.Duration `yaml:"lease_grace_period,omitempty"`
-	// DisableTakeover stops the checkpoints from which a proxy continues a lost
+	// StandbyTimeout is how long a proxy waits for a silent standby before it continues without that one.
+	StandbyTimeout time.Duration `yaml:"standby_timeout,omitempty"`
+	// TakeoverTimeout is how long a proxy may be silent before its standbys continue its sessions.
+	TakeoverTimeout time.Duration `yaml:"takeover_timeout,omitempty"`
+	// DisableTakeover stops the commits from which a proxy continues a lost
 	// one's sessions. It saves a few percent of a proxy's CPU time, and all of those
 	// sessions are reset instead. Set it only to measure that; see journal/takeover.md.
 	DisableTakeover bool `yaml:"disable_takeover,omitempty"`
@@ -47,6 +51,8 @@ func (s *Sessions) validate(v validator) {
 	applyPositiveDefault(v, "transcript_limit_mib", &s.TranscriptLimitMiB, 1024)
 	applyPositiveDefault(v, "transcript_total_mib", &s.TranscriptTotalMiB, 8*max(s.TranscriptLimitMiB, 1024))
 	applyPositiveDefault(v, "lease_grace_period", &s.LeaseGracePeriod, 30*time.Second)
+	applyPositiveDefault(v, "standby_timeout", &s.StandbyTimeout, 150*time.Millisecond)
+	applyPositiveDefault(v, "takeover_timeout", &s.TakeoverTimeout, 400*time.Millisecond)
 	s.AckGate.validate(v.selectPath("ack_gate"))
 }
 

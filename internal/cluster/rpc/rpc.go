@@ -17,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"decoysplice/internal/base/netio"
 	"decoysplice/internal/cluster/pki"
 )
 
@@ -161,7 +162,7 @@ func NewClient(config *tls.Config) *Client {
 		if err != nil {
 			return nil, err
 		}
-		conn := pki.NewClientConn(socket, config)
+		conn := pki.NewClientConn(netio.Wrap(socket), config)
 		if err := conn.HandshakeContext(ctx); err != nil {
 			socket.Close()
 			return nil, err

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/cluster/config"
-	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
 )
@@ -24,9 +23,6 @@ func getOwnerMark(flowMark uint32) uint32 { return flowMark&tunnelIDMask | peerM
 
 // The calls with which proxies move a flow.
 var (
-	// FindSuccessor returns the proxy of the flow's bucket if that is available, since
-	// the cancel request of a database session is steered there.
-	FindSuccessor = rpc.Method[Flow, flowtable.Proxy]{Path: "/v1/successor", Roles: []pki.Role{pki.RoleProxy}}
 	// ClaimFlows makes the caller the owner of each flow, unless that has the claim's
 	// epoch or a later one. It returns those of which the caller is the owner then.
 	ClaimFlows = rpc.Method[[]Claim, []Flow]{Path: "/v1/claim", Roles: []pki.Role{pki.RoleProxy}}
@@ -41,9 +37,6 @@ type Claim struct {
 	Epoch uint32 `json:"epoch"`
 	// CreatesEntry makes the claim succeed on a switch that does not have the flow.
 	CreatesEntry bool `json:"creates_entry,omitempty"`
-	// LostProxy, in a takeover, makes the claim fail unless the switch still fences
-	// that proxy. Otherwise it may have acknowledged more input.
-	LostProxy string `json:"lost_proxy,omitempty"`
 }
 
 // FindSwitch returns the switch that sent this proxy the latest packet of flow.
@@ -63,22 +56,6 @@ func FindSwitch(switches []config.Switch, flow Flow) (config.Switch, error) {
 // next packet arrives through any switch.
 func SetSwitch(flow Flow, address netip.Addr) error {
 	return writeFlowMark(flow, peer{address}.getMark())
-}
-
-func (s *flowSwitch) findSuccessor(_ context.Context, caller string, flow Flow) (flowtable.Proxy, error) {
-	installed := s.installed.Load()
-	if installed == nil || installed.buckets == nil {
-		return flowtable.Proxy{}, errors.New("the switch has no proxy")
-	}
-	bucket := computeBucket(installed.table.Services, flow)
-	for distance := range flowtable.BucketCount {
-		next := installed.buckets[(bucket+distance)%flowtable.BucketCount]
-		isAvailable := !next.Drained && installed.health[next.Name] == flowtable.Ready && !installed.table.IsOverloaded(next.Name, installed.shares)
-		if isAvailable && next.Name != caller {
-			return next, nil
-		}
-	}
-	return flowtable.Proxy{}, errors.New("the switch has no other proxy that is ready")
 }
 
 func (s *flowSwitch) claimFlows(_ context.Context, caller string, claims []Claim) ([]Flow, error) {
@@ -106,7 +83,6 @@ func (s *flowSwitch) applyClaims(ownerMark uint32, claims []Claim) (owned []Flow
 		switch {
 		case err == nil && current == claimed:
 			owned = append(owned, claim.Flow)
-		case claim.LostProxy != "" && !slices.ContainsFunc(s.fencedProxies, func(fenced flowtable.Proxy) bool { return fenced.Name == claim.LostProxy }):
 		case errors.Is(err, unix.ENOENT) && claim.CreatesEntry && createEntry(claim.Flow, claimed) == nil:
 			newMarks[claim.Flow], newKeys = claimed, append(newKeys, buildOwnerKey(claimed, claim.Flow))
 		case err != nil: // The switch does not have the flow.

@@ -11,7 +11,6 @@ import (
 	"github.com/vishvananda/netlink/nl"
 
 	"decoysplice/internal/base/sleep"
-	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
@@ -32,9 +31,8 @@ var (
 	// RecordLoss asks another proxy to close the lost one's sessions in the capture log.
 	// It fails while that one serves through another switch.
 	RecordLoss = rpc.Method[Loss, struct{}]{Path: "/v1/record-loss", Roles: []pki.Role{pki.RoleSwitch}}
-	// TakeOver asks a backup of the lost proxy to claim the flows whose sessions it
-	// can continue, and returns those.
-	TakeOver = rpc.Method[Loss, []Flow]{Path: "/v1/take-over", Roles: []pki.Role{pki.RoleSwitch}}
+	// TakeOver returns once the called proxy has claimed the lost one's flows for which it is the standby.
+	TakeOver = rpc.Method[Loss, struct{}]{Path: "/v1/take-over", Roles: []pki.Role{pki.RoleSwitch}}
 	// AbortFlows tells a proxy that has returned which flows it has lost.
 	AbortFlows = rpc.Method[Loss, struct{}]{Path: "/v1/abort-flows", Roles: []pki.Role{pki.RoleSwitch}}
 )
@@ -65,12 +63,12 @@ func NewFlowSet(flows []Flow) map[Flow]bool {
 	return set
 }
 
-// handleLoss offers the flows of a lost proxy to its backups, and resets the rest.
+// handleLoss offers the flows of a lost proxy to its standbys, and resets the rest.
 // The installed rules must fence it.
 func (s *flowSwitch) handleLoss(ctx context.Context, lost flowtable.Proxy, hasExited bool) {
 	loss, isDead := Loss{Proxy: lost.Name, Time: time.Now(), Flows: listFlowsOf(lost), HasExited: hasExited}, s.getHealth(lost) == flowtable.Dead
-	if isDead && !s.getState().Deployment.Sessions.DisableTakeover {
-		loss.TakenFlows = s.offerFlows(ctx, loss)
+	if len(loss.Flows) > 0 {
+		loss.TakenFlows = s.offerFlows(ctx, lost, loss)
 		loss.Flows = subtractFlows(loss.Flows, loss.TakenFlows)
 	}
 	s.liftFence(lost)
@@ -106,34 +104,40 @@ func subtractFlows(flows, removed []Flow) []Flow {
 	return slices.DeleteFunc(slices.Clone(flows), func(flow Flow) bool { return isRemoved[flow] })
 }
 
-// offerFlows asks all backups at once, since some may be lost too. Only one has
-// the current checkpoints.
-func (s *flowSwitch) offerFlows(ctx context.Context, loss Loss) (taken []Flow) {
-	var mutex sync.Mutex
+// offerFlows asks all other proxies, since any can be a standby. It returns the flows that have another owner afterwards.
+func (s *flowSwitch) offerFlows(ctx context.Context, lost flowtable.Proxy, loss Loss) (taken []Flow) {
 	var calls sync.WaitGroup
-	for _, backup := range flowtable.ListBackups(s.getState().Deployment.Proxies, loss.Proxy) {
-		calls.Go(func() {
-			flows, err := s.callBackup(ctx, backup, loss)
-			if err != nil {
-				slog.Warn("a backup did not take sessions over", "backup", backup.Name, "error", err)
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			taken = append(taken, flows...)
-		})
+	for _, proxy := range s.installed.Load().table.Proxies {
+		if proxy.Name != lost.Name && s.getHealth(proxy) != flowtable.Dead {
+			calls.Go(func() {
+				if err := s.callStandby(ctx, proxy, Loss{Proxy: loss.Proxy, HasExited: loss.HasExited}); err != nil {
+					slog.Warn("a standby did not take sessions over", "standby", proxy.Name, "error", err)
+				}
+			})
+		}
 	}
 	calls.Wait()
-	return taken
+	remaining := subtractFlows(loss.Flows, subtractFlows(loss.Flows, listFlowsOf(lost)))
+	if len(remaining) == 0 {
+		return loss.Flows
+	}
+	marks, _ := s.findOwnerMarks(ctx, remaining) // This switch may have missed claims.
+	for flow, mark := range marks {
+		if getOwnerMark(mark) != getPeer(lost).getMark() && s.correctOwner(flow, mark) == nil {
+			taken = append(taken, flow)
+		}
+	}
+	return append(taken, subtractFlows(loss.Flows, remaining)...)
 }
 
-// callBackup prefers a slow takeover to resets, as long as the backup shows signs of life.
-func (s *flowSwitch) callBackup(ctx context.Context, backup config.Proxy, loss Loss) ([]Flow, error) {
+// callStandby prefers a slow takeover to resets, as long as the standby shows signs of life.
+func (s *flowSwitch) callStandby(ctx context.Context, standby flowtable.Proxy, loss Loss) error {
 	ctx, cancel := context.WithTimeout(ctx, takeoverTimeout)
 	defer cancel()
 	go func() {
 		defer cancel()
 		for answerTime := time.Now(); time.Since(answerTime) < reportTimeout && ctx.Err() == nil; sleep.For(ctx, flowtable.ProbeInterval) {
-			switch s.installed.Load().health[backup.Name] {
+			switch s.installed.Load().health[standby.Name] {
 			case flowtable.Dead:
 				return
 			case flowtable.Ready, flowtable.Unready:
@@ -142,7 +146,8 @@ func (s *flowSwitch) callBackup(ctx context.Context, backup config.Proxy, loss L
 			}
 		}
 	}()
-	return TakeOver.Call(ctx, s.client, backup.Address.String(), loss)
+	_, err := TakeOver.Call(ctx, s.client, standby.Address.String(), loss)
+	return err
 }
 
 func (s *flowSwitch) getHealth(proxy flowtable.Proxy) flowtable.Health {

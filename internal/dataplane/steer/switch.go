@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/cluster/arbiter"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/flowtable"
@@ -103,7 +104,7 @@ func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credent
 	s.registerMetrics(metrics)
 
 	GetFlows.Handle(mux, s.getFlows)
-	FindSuccessor.Handle(mux, s.findSuccessor)
+	arbiter.NewServer().Handle(mux)
 	ClaimFlows.Handle(mux, s.claimFlows)
 	GetHealth.Handle(mux, func(_ context.Context, _, proxyName string) (flowtable.Health, error) {
 		if installed := s.installed.Load(); installed != nil {

@@ -1,13 +1,11 @@
 package proxy
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/netip"
 	"time"
 
-	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/dataplane/steer"
@@ -19,48 +17,6 @@ import (
 
 // adoptionTimeout bounds the wait for the decoys of a migrating session.
 const adoptionTimeout = time.Second
-
-var errFlowClaimed = errors.New("another proxy has claimed the flow")
-
-// adoptSession completes a migration. After an error, the old owner continues.
-func (s *server) adoptSession(ownerName string, stored *replica, switchAddress netip.AddrPort) error {
-	var state checkpoint
-	err := errors.Join(stored.transcriptErr, snapshot.Decode(stored.checkpoint, &state))
-	if !s.isReady() || s.moves.isDrained.Load() || failpoint.IsSet("refuse-adoption", state.epoch) {
-		err = fmt.Errorf("%s accepts no sessions", s.node.Name)
-	}
-	if err != nil {
-		return errors.Join(err, stored.transcript.Close())
-	}
-	r, err := s.restoreSession(&state, stored.transcript, switchAddress, false) // Without room, it can stay with its owner.
-	if err != nil {
-		return err
-	}
-	legs := r.resumeLegs(state.legs, getLeaseEpoch(state.epoch), adoptionTimeout)
-	for _, resumed := range legs {
-		err = errors.Join(err, resumed.err)
-	}
-	if err == nil {
-		err = r.becomeOwner(ownerName, switchAddress)
-	}
-	if err != nil {
-		releaseLeases(legs)
-		r.discardSession()
-		return err
-	}
-	s.moves.adoptions.Increment("drain")
-	tracking, endTrackingWait := context.WithCancel(context.Background())
-	s.moves.sessions.Go(func() {
-		defer endTrackingWait()
-		r.runAdoptedSession(func() []resumedLeg {
-			endTrackingWait()
-			return legs
-		})
-	})
-	defer failpoint.Reach("after-adoption", state.epoch)
-	<-tracking.Done() // locateFlows must find the session here before the old owner drops it.
-	return nil
-}
 
 // releaseLeases leaves the decoys' sessions to the next owner.
 func releaseLeases(legs []resumedLeg) {
@@ -151,46 +107,9 @@ func (r *relay) discardSession() {
 	r.releaseLog()
 }
 
-// becomeOwner is the commit point of a move.
-func (r *relay) becomeOwner(previousName string, switchAddress netip.AddrPort) error {
-	if failpoint.Reach("before-claim", r.owner.epoch); failpoint.IsSet("lose-claim", r.owner.epoch) {
-		return errFlowClaimed
-	}
-	if err := r.server.claimMovingFlow(r.socket.ctx, switchAddress, r.getClaim()); err != nil {
-		return err
-	}
-	r.startOwnership(previousName)
-	return nil
-}
-
 func (r *relay) startOwnership(previousName string) {
-	if len(r.settings.deployment.Switches) > 1 {
-		r.server.announceClaim(r.getClaim())
-	}
 	r.Record(event.Migration{From: previousName, To: r.server.node.Name, Epoch: r.owner.epoch})
 	r.thawSocket()
-}
-
-// announceClaim soon tells all switches that have the flow, in one call each for many claims.
-func (s *server) announceClaim(claim steer.Claim) {
-	const delay = 20 * time.Millisecond
-	s.moves.mutex.Lock()
-	defer s.moves.mutex.Unlock()
-	claim.CreatesEntry = false
-	s.moves.claims = append(s.moves.claims, claim)
-	if len(s.moves.claims) > 1 {
-		return
-	}
-	time.AfterFunc(delay, func() {
-		s.moves.mutex.Lock()
-		claims := s.moves.claims
-		s.moves.claims = nil
-		s.moves.mutex.Unlock()
-		for _, node := range s.settings.Load().deployment.Switches {
-			// A switch that stays unreachable asks the proxies when it returns.
-			go func() { _, _ = s.claimFlows(s.moves.ctx, node.Address, claims) }()
-		}
-	})
 }
 
 // runAdoptedSession is runSession for a session that is past its handshake.

@@ -63,7 +63,7 @@ func (c *connection) injectInput(input protocol.Message) cancelResult {
 // proxy, unless the session has moved or the flow table has changed.
 func (c *connection) RouteCancel(cancel sqlwire.Cancel) (found bool) {
 	// A client may close the connection right after its request.
-	ctx, stop := context.WithTimeout(context.WithoutCancel(c.socket.ctx), 2*moveTimeout)
+	ctx, stop := context.WithTimeout(context.WithoutCancel(c.socket.ctx), 2*peerCallTimeout)
 	defer stop()
 	for missCount := 0; ; {
 		result := injectCancel(cancel)

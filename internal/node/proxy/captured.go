@@ -30,10 +30,6 @@ type capturedConn struct {
 	capacityWait, barrierWait waitCounter
 	// writeMutex keeps concurrent writes from interleaving.
 	writeMutex sync.Mutex
-	// checkpointSequence is that of the last record in the latest checkpoint, which was
-	// for the proxy checkpointBackup. writeMutex guards both.
-	checkpointSequence uint64
-	checkpointBackup   string
 	// barrier is the sequence number that must be durable before a write.
 	barrier atomic.Uint64
 	// wireSequence is that of the latest wire or segment record. gate.Conn serializes its use.
@@ -65,23 +61,12 @@ func (c *capturedConn) waitForCapacity() error {
 	return nil
 }
 
-// checkOwnership fails if a backup has taken the session during a pause of this process.
-func (c *capturedConn) checkOwnership() error {
-	if c.log.WaitWhileHeld() {
-		return context.Cause(c.ctx)
-	}
-	return nil
-}
-
 func (c *capturedConn) Read(buffer []byte) (int, error) {
 	if err := c.waitForCapacity(); err != nil {
 		return 0, err
 	}
 	length, err := c.Conn.Read(buffer)
 	c.log.ReportRead(buffer[:length])
-	if err := c.checkOwnership(); err != nil {
-		return 0, err
-	}
 	return length, err
 }
 
@@ -94,16 +79,12 @@ func (c *capturedConn) ReadBuffer() (*netio.Buffer, int, error) {
 	if length > 0 {
 		c.log.ReportRead(buffer[:length])
 	}
-	if err := c.checkOwnership(); err != nil {
-		return nil, 0, err
-	}
 	return buffer, length, err
 }
 
 func (c *capturedConn) Write(data []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	c.outdateCheckpointLocked()
 	return c.WriteAfter(c.waitForBarrier, data)
 }
 

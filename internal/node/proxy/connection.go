@@ -93,7 +93,6 @@ func (c *connection) releaseLog() {
 // until the result is called.
 func (c *connection) trackConnection(ctx context.Context) (untrack func()) {
 	stop := context.AfterFunc(ctx, func() {
-		c.confirmOwnership()
 		c.abortSession(errors.New("proxy stopped"))
 	})
 	c.server.connections.Store(c, nil)
@@ -154,7 +153,7 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 func (c *connection) runRelay(r *relay) (reason string) {
 	c.relay.Store(r)
 	c.handleVisitChange()
-	c.server.addRelay(r)
+	c.server.relays.Store(c.binding.SessionID, r)
 	defer c.server.relays.Delete(c.binding.SessionID)
 	return r.run()
 }

@@ -45,11 +45,5 @@ func (r *relay) activateSession(sequence uint64) error {
 
 // invalidateDormantCheckpoint keeps a takeover from running the first request a second time.
 func (r *relay) invalidateDormantCheckpoint(sequence uint64) error {
-	r.socket.writeMutex.Lock()
-	hasCheckpoint := r.socket.checkpointSequence != 0
-	r.socket.writeMutex.Unlock()
-	if !hasCheckpoint {
-		return nil
-	}
 	return r.socket.log.WaitDurable(r.socket.ctx, sequence)
 }

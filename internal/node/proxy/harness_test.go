@@ -172,7 +172,7 @@ func (p *testProxy) startWrappedSession(wrap func(*testAttacker) protocol.Conn) 
 	a := &testAttacker{p.t, &c.socket, make(chan protocol.Message), make(chan protocol.Message, 1000), make(chan string, 1)}
 	go func() {
 		r := newRelay(c, wrap(a))
-		p.addRelay(r)
+		p.relays.Store(r.binding.SessionID, r)
 		reason := r.run()
 		c.socket.log.Close()
 		a.closeReason <- reason

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net"
 	"os"
 	"slices"
 	"time"
@@ -15,6 +16,7 @@ import (
 
 	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/base/hrtimer"
+	"decoysplice/internal/base/netio"
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
@@ -51,11 +53,12 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	}
 	defer s.scheduler.Close()
 	// Listening first keeps a second process from touching the kernel state.
-	callListener, err := tls.Listen("tcp", node.Address.String(), credentials.ServerConfig(pki.RoleSwitch, pki.RoleProxy, pki.RoleOperator, pki.RoleAnalyst))
+	callListener, err := net.Listen("tcp", node.Address.String())
 	if err != nil {
 		return fmt.Errorf("listen for calls: %w", err)
 	}
 	defer callListener.Close()
+	callListener = tls.NewListener(netio.WrapListener(callListener), credentials.ServerConfig(pki.RoleSwitch, pki.RoleProxy, pki.RoleOperator, pki.RoleAnalyst))
 	waitForTakeover(ctx)
 	if err := gate.BlockDevice(steer.TunnelName); err != nil {
 		return err
@@ -93,15 +96,15 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	s.archiver = slotarchive.NewArchiver(ctx, s.visits, s.decoys, s.metrics.archives.Increment)
 
 	group, ctx := errgroup.WithContext(ctx)
+	mux := s.newOperatorMux()
+	defer s.startMoves(ctx, credentials, mux, nodeMonitor)()
 	member.Watch(func(state control.State) {
 		if err := s.applyState(ctx, state, endpoint); err != nil {
 			member.RejectState(state, err)
 		}
 	})
-	mux := s.newOperatorMux()
 	s.handleSwitchCalls(mux)
 	defer witness.Start(ctx, mux, node, member, nodeMonitor)()
-	s.startMoves(ctx, credentials, mux, nodeMonitor)
 	group.Go(func() error { return rpc.Serve(ctx, callListener, mux) })
 	group.Go(func() error { s.repairVisits(ctx); return nil })
 	group.Go(func() error { s.maintainKernelState(ctx); return nil })
@@ -143,6 +146,7 @@ func (s *server) applyState(ctx context.Context, state control.State, endpoint *
 	}
 	s.settings.Store(loaded)
 	s.moves.isDrained.Store(slices.Contains(state.Drained, s.node.Name))
+	s.standbys.Configure(buildStandbySettings(state.Deployment, s.node))
 	s.capture.SetNodes(state.Deployment.Captures)
 	proxyIndex, proxyCount := loaded.findProxyIndex(s.node.Name)
 	s.decoys.SetAgents(state.Deployment.Agents, proxyIndex, proxyCount)

@@ -21,6 +21,7 @@ import (
 	"decoysplice/internal/link/witness"
 	"decoysplice/internal/node/proxy/pool"
 	"decoysplice/internal/node/proxy/slotarchive"
+	"decoysplice/internal/node/proxy/standby"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/session/forecast"
 	"decoysplice/internal/session/transcript"
@@ -45,6 +46,7 @@ type server struct {
 	// workers has at most one queued task for each leg and each outbox.
 	workers   workers.Pool
 	moves     moves
+	standbys  *standby.Node
 	admission admission
 	intake    intake
 	work      workLimiter

@@ -97,8 +97,6 @@ func (s *server) handleSwitchCalls(mux *http.ServeMux) {
 	steer.AbortFlows.Handle(mux, s.abortFlows)
 	steer.LocateFlows.Handle(mux, s.locateFlows)
 	steer.FindSockets.Handle(mux, s.findSockets)
-	inspectFlows.Handle(mux, s.inspectFlows)
-	s.capture.SetFenceHandler(func(fences record.Fences) { go s.dropFencedSessions(fences) })
 }
 
 func (s *server) recordLoss(ctx context.Context, loss steer.Loss) error {
@@ -108,18 +106,10 @@ func (s *server) recordLoss(ctx context.Context, loss steer.Loss) error {
 }
 
 func (s *server) abortFlows(_ context.Context, caller string, loss steer.Loss) (struct{}, error) {
-	isReset, isTaken := steer.NewFlowSet(loss.Flows), steer.NewFlowSet(loss.TakenFlows)
-	lossTime := time.Now().Add(-loss.Age)
+	isReset, lossTime := steer.NewFlowSet(loss.Flows), time.Now().Add(-loss.Age)
 	for key := range s.connections.Range {
-		c := key.(*connection)
-		if c.arrivalTime.After(lossTime) { // The report is about an earlier connection with its tuple.
-			delete(isTaken, c.getFlow())
-			delete(isReset, c.getFlow())
-		}
-		switch {
-		case isTaken[c.getFlow()]:
-			c.socket.Abandon()
-			go c.dropSession()
+		switch c := key.(*connection); {
+		case c.arrivalTime.After(lossTime): // The report is about an earlier connection with its tuple.
 		case s.isOnOtherSwitch(c.getFlow(), caller): // The flow may have moved to caller, which reset it.
 			go c.probeClient()
 		case isReset[c.getFlow()]:
@@ -127,13 +117,11 @@ func (s *server) abortFlows(_ context.Context, caller string, loss steer.Loss) (
 		}
 	}
 	slog.Info("a switch had lost this proxy", "switch", caller, "age", loss.Age, "reset_count", len(loss.Flows), "taken_count", len(loss.TakenFlows))
-	// Some sessions have closed already, because their leases were fenced.
 	tuples := map[rawtcp.Tuple]bool{}
-	for flow := range isTaken {
+	for _, flow := range loss.TakenFlows { // Some sessions have closed already, because their leases were fenced.
 		tuples[flow.GetTuple()] = true
 	}
-	err := rawtcp.DestroyOrphans(tuples)
-	if err != nil {
+	if err := rawtcp.DestroyOrphans(tuples); err != nil {
 		slog.Warn("cannot free the sockets of sessions that have moved", "error", err)
 	}
 	return struct{}{}, nil

@@ -71,11 +71,12 @@ func (c *connection) renewSlots(member *visit.Member) {
 
 // confirmSlot renews a written slot. It waits for an agent that is silent or restarts, as a login does.
 func (c *connection) confirmSlot(slot visit.Slot) error {
+	const retryInterval = 250 * time.Millisecond
 	ctx, cancel := context.WithTimeout(c.server.moves.ctx, c.getVisitTimeout())
 	defer cancel()
 	for {
 		err := c.server.decoys.ChangeSlot(ctx, c.binding, slot, link.SlotRenew)
-		if err == nil || errors.Is(err, visit.ErrSlotGone) || !sleep.For(ctx, heartbeatInterval) {
+		if err == nil || errors.Is(err, visit.ErrSlotGone) || !sleep.For(ctx, retryInterval) {
 			return err
 		}
 	}

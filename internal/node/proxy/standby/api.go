@@ -1,5 +1,5 @@
-// Package standby replicates each session of a proxy to another proxy, which continues
-// the session if its owner fails. The state of a session is opaque here.
+// Package standby replicates each session of a proxy to another proxy, which continues the session
+// if its owner fails. It does the I/O of package commit. The state of a session is opaque here.
 //
 // The owner calls Session.Commit, and withholds every effect of that state (ACK, output,
 // FIN, input to a full machine) until the commit is confirmed. A confirmed commit is either
@@ -9,22 +9,28 @@ package standby
 import (
 	"context"
 	"errors"
+	"net"
+	"net/netip"
+
+	"decoysplice/internal/cluster/arbiter"
+	"decoysplice/internal/cluster/commit"
+	"decoysplice/internal/dataplane/steer"
 )
 
-// ErrLost means that another proxy owns the session.
-var ErrLost = errors.New("another proxy has taken the session over")
+var (
+	// ErrLost means that another proxy owns the session.
+	ErrLost = errors.New("another proxy has taken the session over")
+	// ErrNoStandby and ErrRefused leave a session with its owner.
+	ErrNoStandby = commit.ErrNoStandby
+	ErrRefused   = errors.New("the standby has not adopted the session")
+)
 
-// Commit is the state of a session at one instant. Session.Commit copies its slices.
-type Commit struct {
-	// State replaces the previous one, and travels as a difference from it. While it is
-	// empty, no standby adopts the session.
-	State []byte
-	// Log extends the session's append-only data, from the previous commit's LogEnd to this one's.
-	// Offsets are the owner's, and need not count bytes. If the standby's copy does not end
-	// at LogStart, Owner.ReadLog supplies the rest. A LogEnd below the previous one discards the copy.
-	Log              []byte
-	LogStart, LogEnd int64
-}
+type (
+	// Commit is the state of a session at one instant.
+	Commit = commit.Commit
+	// Attachment is a large, immutable part of a Commit.
+	Attachment = commit.Attachment
+)
 
 // Owner is a session on its current proxy. Its methods are called without any lock.
 type Owner interface {
@@ -32,6 +38,8 @@ type Owner interface {
 	ReadLog(start, end int64) (data []byte, next int64, err error)
 	// HandleLoss must drop the session without a packet, since another proxy has taken it over.
 	HandleLoss()
+	// HandleStandbyChange must lead to a commit, since Session.NeedsState has changed.
+	HandleStandbyChange()
 }
 
 // Cause is why a session changes its proxy.
@@ -46,58 +54,62 @@ const (
 // Adoption makes a replica's proxy the owner.
 type Adoption struct {
 	State []byte
+	// Attachments is keyed by Attachment.ID. It must not be modified.
+	Attachments map[uint64][]byte
 	// Epoch exceeds that of every former owner. The new one passes it to Node.Open.
 	Epoch       uint32
 	FormerOwner string
-	Cause       Cause
+	// Hello is that of the former owner's Options.
+	Hello []byte
+	Cause Cause
 }
 
-// Replica is a session on its standby. Calls are sequential, and Adopt or Discard is the last.
+// Replica is a session on its standby. Calls are sequential, and Discard or Restored.Start is the last.
 type Replica interface {
 	// AppendLog gets each Commit.Log or result of ReadLog, in order. It must not retain data.
 	AppendLog(data []byte)
-	// Adopt returns once the session's flow is routed to this proxy, or the session has
-	// failed. Many run concurrently, and the switches reset the flows that none has claimed.
-	Adopt(Adoption)
+	// Restore has no effect outside the process. The replica stays valid after an error or
+	// Restored.Discard, since in a drain either leaves the session with its owner.
+	Restore(Adoption) (Restored, error)
+	Discard()
+}
+
+// Restored is a frozen session.
+type Restored interface {
+	GetFlow() steer.Flow
+	// Start follows the claim of its flow.
+	Start()
 	Discard()
 }
 
 // Options configures a Node.
 type Options struct {
+	// Hello is sent once on each connection to a standby.
+	Hello []byte
 	// NewReplica is called for a session's first commit that reaches this proxy.
 	NewReplica func(sessionID string) Replica
 	// CanAdopt reports whether the proxy accepts transfers: it is ready, and not drained.
 	CanAdopt func() bool
+	// RouteFlow returns once the switches send the flow of claim to this proxy, or have not answered.
+	RouteFlow func(claim steer.Claim)
+	// DialPeer connects to Node.ServePeer on another proxy. ctx applies only to the call.
+	DialPeer    func(ctx context.Context, address netip.AddrPort) (net.Conn, error)
+	DialArbiter arbiter.DialFunc
 }
 
-// Node is one proxy's part, as owner and as standby.
-type Node struct{}
+// Peer is a proxy that can be a standby.
+type Peer struct {
+	Name    string
+	Address netip.AddrPort
+	// IsLocal marks one on the owner's machine, which is used only if no other is.
+	IsLocal bool
+}
 
-// NewNode returns a node without peers.
-func NewNode(Options) *Node { return &Node{} }
-
-// Open starts the replication of a new session (epoch 0) or an adopted one.
-func (n *Node) Open(sessionID string, epoch uint32, owner Owner) *Session { return &Session{} }
-
-// Session is the owner's handle. Its methods are safe for concurrent use.
-type Session struct{ number uint64 }
-
-// Commit returns the commit's number, which starts at 1. It neither blocks nor calls back.
-func (s *Session) Commit(Commit) uint64 { s.number++; return s.number }
-
-// IsConfirmed reports whether the commits up to number are confirmed.
-func (s *Session) IsConfirmed(number uint64) bool { return true }
-
-// Notify calls callback once the commits up to number are confirmed: before it returns if they
-// are, and otherwise without any lock on a goroutine that must not block. It never does after a loss.
-func (s *Session) Notify(number uint64, callback func()) { callback() }
-
-// Wait is Notify for a goroutine. It returns ErrLost or the error of ctx.
-func (s *Session) Wait(ctx context.Context, number uint64) error { return nil }
-
-// Close commits the session's end, and frees it. A FIN or reset must wait for the returned number.
-func (s *Session) Close() uint64 { return s.Commit(Commit{}) }
-
-// Transfer gives the session, as of its latest commit, to its standby. The caller makes no commit
-// meanwhile. After nil it drops the session as for HandleLoss, and after an error other than ErrLost it continues.
-func (s *Session) Transfer() error { return errors.New("the session has no standby") }
+// Settings may change at any time. Both lists are in the order of preference.
+type Settings struct {
+	Peers    []Peer
+	Arbiters []commit.Candidate
+	Timeouts commit.Timeouts
+	// DisableTakeover replicates only the sessions that are about to be transferred.
+	DisableTakeover bool
+}

@@ -1,0 +1,242 @@
+package commit
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// A released standby gets its next term after a delay between these bounds, which doubles
+	// with each release, so that one that is slow or flaps seldom stalls the owner.
+	minReturnDelay, maxReturnDelay = 200 * time.Millisecond, 6400 * time.Millisecond
+	// stableDuration is the length of a term that resets that delay.
+	stableDuration = 10 * time.Second
+	// moveLag is the lag of a released standby at which its sessions get a better one, if there is any.
+	moveLag = 400 * time.Millisecond
+	// Past these limits, a released standby is disconnected.
+	disconnectLag, backlogLimit = 3 * time.Second, 64 << 20
+	// ballotTimeout is when an owner drops the sessions of a ballot whose result it cannot learn.
+	ballotTimeout = 10 * time.Minute
+)
+
+type channelState uint8
+
+const (
+	// channelAsynchronous has no term that the standby could win, and confirms commits at once.
+	channelAsynchronous channelState = iota
+	channelSynchronous
+	// channelReleasing asks the arbiters to end its terms. Acknowledgements still confirm commits.
+	channelReleasing
+)
+
+type connectionState uint8
+
+const (
+	connectionOpen connectionState = iota
+	// connectionRetiring closes once the standby is released.
+	connectionRetiring
+	connectionClosed
+)
+
+// term starts with batch.
+type term struct {
+	*ballot
+	batch uint64
+}
+
+type termState struct {
+	state      channelState
+	stateTime  time.Duration
+	connection connectionState
+	// terms has each one that the standby may consider its latest, and may still win.
+	terms       []term
+	returnDelay time.Duration
+}
+
+// channelRank orders the channels for a session.
+type channelRank uint8
+
+const (
+	rankUnusable channelRank = iota
+	// rankLastResort has a standby that is drained or not ready.
+	rankLastResort
+	rankAvailable
+)
+
+func (c *Channel) getRank() channelRank {
+	switch {
+	case c.state != channelSynchronous || c.connection != connectionOpen:
+		return rankUnusable
+	case c.isAvailable:
+		return rankAvailable
+	}
+	return rankLastResort
+}
+
+// IsUsable reports whether the standby takes sessions now.
+func (c *Channel) IsUsable() bool { return c.getRank() == rankAvailable }
+
+// Retire moves the sessions to other standbys, and then closes the channel.
+func (c *Channel) Retire() {
+	c.connection = max(c.connection, connectionRetiring)
+	c.startRelease()
+}
+
+// HandleDisconnect reports the end of the connection.
+func (c *Channel) HandleDisconnect() {
+	if c.connection != connectionClosed {
+		c.connection = connectionClosed
+		c.effects.Close()
+		c.startRelease()
+	}
+}
+
+func (c *Channel) setState(state channelState) { c.state, c.stateTime = state, c.sender.now }
+
+func (c *Channel) runTick() {
+	s, lag := c.sender, c.getLag()
+	best := s.selectChannel()
+	isSuperseded := !c.isAvailable && best != nil && best.isAvailable
+	isTermPossible := c.connection == connectionOpen && c.ackedBatch > 0 && lag <= heartbeatInterval && len(s.voters) > 0 && !isSuperseded
+	switch {
+	case c.state == channelSynchronous && (lag >= s.timeouts.Release || isSuperseded):
+		c.startRelease()
+	case c.state == channelSynchronous && isTermPossible && !slices.Equal(c.terms[len(c.terms)-1].voters, s.voters):
+		c.startTerm()
+	case c.state != channelSynchronous && isTermPossible && s.now-c.stateTime >= c.returnDelay:
+		c.startTerm()
+	case c.state == channelReleasing && s.now%requestInterval == 0:
+		c.readVotes()
+	case c.state == channelAsynchronous && (c.connection != connectionOpen || lag >= max(disconnectLag, s.timeouts.Release) || c.getBacklogSize() > backlogLimit):
+		c.HandleDisconnect()
+		c.unassignSessions()
+	case c.state == channelAsynchronous && best != nil && (isSuperseded || lag >= moveLag || c.returnDelay > moveLag):
+		c.unassignSessions()
+	}
+	if len(c.transfers) > 0 && s.now%requestInterval == 0 {
+		c.recallTransfers()
+	}
+	if c.state != channelSynchronous && c.connection != connectionOpen && s.now-c.stateTime >= ballotTimeout {
+		c.HandleDisconnect()
+		c.dropUndecided()
+	}
+	if c.connection == connectionClosed && len(c.sessions) == 0 {
+		s.channels = slices.DeleteFunc(s.channels, func(other *Channel) bool { return other == c })
+	} else if len(c.batches) == 0 && s.now-c.lastBatchTime >= heartbeatInterval {
+		c.startBatch() // An owner that gets no acknowledgement falls silent.
+	}
+}
+
+func (c *Channel) startTerm() {
+	started := term{ballot: newBallot(c.sender.allocateID(), SideOwner, c.sender.voters), batch: c.sentBatch + 1}
+	c.terms = append(c.terms, started)
+	c.appendRecord(recordTerm, started.id, uint64(len(started.voters)))
+	for _, voter := range started.voters {
+		c.buffer = appendNumbers(appendBytes(c.buffer, []byte(voter.Name)), voter.Incarnation, encodeBoolean(voter.IsSwitch))
+	}
+	if c.state != channelSynchronous {
+		c.setState(channelSynchronous)
+	}
+}
+
+// pruneTerms forgets the terms whose successor the standby has acknowledged.
+func (c *Channel) pruneTerms() {
+	for len(c.terms) > 1 && c.terms[1].batch <= c.ackedBatch {
+		c.terms = c.terms[1:]
+	}
+}
+
+func (c *Channel) startRelease() {
+	if c.state != channelSynchronous {
+		return
+	}
+	if c.sender.now-c.stateTime >= stableDuration {
+		c.returnDelay = 0
+	}
+	c.returnDelay = min(max(2*c.returnDelay, minReturnDelay), maxReturnDelay)
+	c.setState(channelReleasing)
+	c.readVotes()
+}
+
+func (c *Channel) readVotes() {
+	for _, open := range c.terms {
+		open.readVotes(c.sender.ask)
+	}
+}
+
+func (c *Channel) findBallot(id uint64) *ballot {
+	if offer := c.transfers[id]; offer != nil {
+		return offer.ballot
+	}
+	if index := slices.IndexFunc(c.terms, func(open term) bool { return open.id == id }); index >= 0 {
+		return c.terms[index].ballot
+	}
+	return nil
+}
+
+func (c *Channel) applyResult(decided *ballot) {
+	if offer := c.transfers[decided.id]; offer != nil {
+		offer.applyResult()
+		return
+	}
+	switch decided.getWinner() {
+	case SideStandby:
+		c.sender.StartGrace()
+		c.handleTakeover(decided.final.Batch)
+	case SideOwner:
+		isLatest := c.terms[len(c.terms)-1].ballot == decided
+		c.terms = slices.DeleteFunc(c.terms, func(open term) bool { return open.ballot == decided })
+		if len(c.terms) == 0 {
+			c.setState(channelAsynchronous)
+			c.confirmEntries(math.MaxUint64)
+		} else if isLatest {
+			c.startRelease()
+		}
+	case SideNone:
+	}
+}
+
+// handleTakeover drops the sessions that were adoptable after batch. The others continue.
+func (c *Channel) handleTakeover(batch uint64) {
+	for _, entry := range c.unconfirmed {
+		if entry.batch <= batch {
+			entry.session.isAdoptable = entry.isAdoptable
+		}
+	}
+	for _, session := range slices.Clone(c.sessions) {
+		if session.isAdoptable {
+			session.handleLoss()
+		}
+	}
+	c.terms = nil
+	c.setState(channelAsynchronous)
+	c.HandleDisconnect()
+	c.confirmEntries(math.MaxUint64)
+}
+
+// dropUndecided drops each session that the standby may have adopted.
+func (c *Channel) dropUndecided() {
+	for _, entry := range c.unconfirmed {
+		if entry.isAdoptable && entry.session.phase != sessionEnded {
+			entry.session.handleLoss()
+		}
+	}
+	for _, session := range slices.Clone(c.sessions) {
+		if session.transfer != nil || session.isAdoptable && len(c.terms) > 0 {
+			session.handleLoss()
+		}
+	}
+	c.terms = nil
+	c.setState(channelAsynchronous)
+	c.confirmEntries(math.MaxUint64)
+}
+
+// unassignSessions requires channelAsynchronous. Sender.Tick selects their next channels.
+func (c *Channel) unassignSessions() {
+	for _, session := range slices.Clone(c.sessions) {
+		if session.transfer == nil {
+			session.assignChannel(nil)
+		}
+	}
+}

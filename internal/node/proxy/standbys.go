@@ -1,0 +1,112 @@
+package proxy
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"decoysplice/internal/capture/transport"
+	"decoysplice/internal/cluster/arbiter"
+	"decoysplice/internal/cluster/commit"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/monitor"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rpc"
+	"decoysplice/internal/dataplane/steer"
+	"decoysplice/internal/node/proxy/standby"
+)
+
+// peerCallTimeout bounds a call to a switch or another proxy.
+const peerCallTimeout = 3 * time.Second
+
+var commitTunnel = rpc.Tunnel{Path: "/v1/commits", Roles: []pki.Role{pki.RoleProxy}}
+
+// moves holds what a proxy needs to give sessions away and to take them.
+type moves struct {
+	// ctx ends the sessions that were taken.
+	ctx               context.Context
+	proxies, switches *rpc.Client
+	sessions          sync.WaitGroup
+	isDrained         atomic.Bool
+	adoptions         monitor.CounterSet
+	claims            claimQueue
+}
+
+// startMoves returns a function that must follow the end of all sessions, whose last commits need the standbys.
+func (s *server) startMoves(ctx context.Context, credentials *pki.Credentials, mux *http.ServeMux, m *monitor.Monitor) (stopStandbys func()) {
+	s.moves.ctx = ctx
+	s.moves.proxies = rpc.NewPooledClient(credentials.ClientConfig(pki.RoleProxy))
+	s.moves.switches = rpc.NewPooledClient(credentials.ClientConfig(pki.RoleSwitch))
+	standbyContext, stopStandbys := context.WithCancel(context.WithoutCancel(ctx))
+	captureTLS := credentials.ClientConfig(pki.RoleCapture)
+	s.standbys = standby.NewNode(standbyContext, standby.Options{
+		NewReplica: s.newReplica, RouteFlow: s.routeFlow,
+		CanAdopt: func() bool { return s.isReady() && !s.moves.isDrained.Load() },
+		DialPeer: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
+			return commitTunnel.Open(ctx, s.moves.proxies, address.String())
+		},
+		DialArbiter: func(ctx context.Context, name string) (net.Conn, error) { return s.dialArbiter(ctx, captureTLS, name) },
+	})
+	s.moves.adoptions = m.NewCounterSet("sessions_adopted_total", "Sessions that came from another proxy.", "cause", string(standby.CauseDrain), string(standby.CauseTakeover))
+	m.AddGauge("sessions_checkpointed", "Sessions that a standby could continue now.", func() float64 { return float64(s.standbys.CountProtected()) })
+	commitTunnel.Handle(mux, func(conn net.Conn) {
+		ownerName, _ := pki.GetPeer(conn.(*tls.Conn).ConnectionState())
+		s.standbys.ServePeer(ownerName, conn)
+	})
+	steer.TakeOver.Handle(mux, s.takeOverSessions)
+	evacuateFlows.Handle(mux, s.evacuateFlows)
+	go s.migrateSessions(ctx)
+	go s.maintainReturnPaths(ctx)
+	return stopStandbys
+}
+
+func (s *server) dialArbiter(ctx context.Context, captureTLS *tls.Config, name string) (net.Conn, error) {
+	deployment := s.settings.Load().deployment
+	if node, err := config.Find(deployment.Switches, name); err == nil {
+		return arbiter.SwitchTunnel.Open(ctx, s.moves.switches, node.Address.String())
+	}
+	node, err := config.Find(deployment.Captures, name)
+	if err != nil {
+		return nil, err
+	}
+	return transport.DialArbiter(ctx, captureTLS, node.Node)
+}
+
+// buildStandbySettings spreads the proxies' standbys and arbiters evenly. Nodes on the
+// proxy's own machine come last, since they fail with it.
+func buildStandbySettings(deployment *config.Deployment, self config.Node) standby.Settings {
+	settings := standby.Settings{
+		DisableTakeover: deployment.Sessions.DisableTakeover,
+		Timeouts:        commit.Timeouts{Release: deployment.Sessions.StandbyTimeout, Takeover: deployment.Sessions.TakeoverTimeout},
+	}
+	ownIndex := max(slices.IndexFunc(deployment.Proxies, func(proxy config.Proxy) bool { return proxy.Name == self.Name }), 0)
+	orderNodes := func(nodes []config.Node) []config.Node {
+		start := ownIndex * len(nodes) / max(len(deployment.Proxies), 1)
+		var remote, local []config.Node
+		for _, node := range slices.Concat(nodes[start:], nodes[:start]) {
+			if node.Machine != self.Machine {
+				remote = append(remote, node)
+			} else if node.Name != self.Name {
+				local = append(local, node)
+			}
+		}
+		return append(remote, local...)
+	}
+	nodesByRole := map[pki.Role][]config.Node{}
+	for _, node := range deployment.ListNodes() {
+		nodesByRole[node.Role] = append(nodesByRole[node.Role], node)
+	}
+	for _, node := range orderNodes(nodesByRole[pki.RoleProxy]) {
+		settings.Peers = append(settings.Peers, standby.Peer{Name: node.Name, Address: node.Address, IsLocal: node.Machine == self.Machine})
+	}
+	for _, node := range slices.Concat(orderNodes(nodesByRole[pki.RoleSwitch]), orderNodes(nodesByRole[pki.RoleCapture])) {
+		settings.Arbiters = append(settings.Arbiters, commit.Candidate{Name: node.Name, Machine: node.Machine, IsSwitch: node.Role == pki.RoleSwitch})
+	}
+	return settings
+}
