@@ -71,6 +71,8 @@ type Actions struct {
 	Probes, Echoes []Proxy
 	// Hints go to all other switches.
 	Hints []Proxy
+	// Suspects have missed probes, and are not dead yet.
+	Suspects []Proxy
 	// Losses lists the proxies that lose their flows. Exits lists those among them
 	// whose process has ended. The others may still serve through another switch.
 	Losses, Exits []Proxy
@@ -102,6 +104,9 @@ func (d *Detector) Tick(proxies []Proxy, switchIndex, switchCount int, steering 
 		isMonitored := isMonitor(index, len(proxies), switchIndex, switchCount)
 		if (isMonitored || !state.isHinted) && (state.isLost || state.health != state.hintedHealth || state.awaitsReply && state.silence == hintTimeout) {
 			actions.Hints = append(actions.Hints, proxy)
+		}
+		if state.awaitsReply && state.silence >= hintTimeout {
+			actions.Suspects = append(actions.Suspects, proxy)
 		}
 		if state.isLost {
 			actions.Losses = append(actions.Losses, proxy)

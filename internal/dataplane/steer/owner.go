@@ -102,5 +102,6 @@ func (s *flowSwitch) applyClaims(ownerMark uint32, claims []Claim) (owned []Flow
 			owned = append(owned, flow)
 		}
 	}
+	s.hold.releaseFlows(owned)
 	return owned, nil
 }

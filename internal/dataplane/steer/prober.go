@@ -99,9 +99,9 @@ func (p *prober) handleICMP(proxyName string, packet []byte) {
 
 // observation is the result of one tick.
 type observation struct {
-	health        map[string]flowtable.Health
-	statuses      map[string]flowtable.Status
-	losses, exits []flowtable.Proxy
+	health                  map[string]flowtable.Health
+	statuses                map[string]flowtable.Status
+	suspects, losses, exits []flowtable.Proxy
 }
 
 // runTick advances the detector and sends its packets. It ignores the errors of
@@ -139,7 +139,7 @@ func (p *prober) runTick(state control.State, shares map[string]int) observation
 			}
 		}
 	}
-	return observation{health: health, statuses: statuses, losses: actions.Losses, exits: actions.Exits}
+	return observation{health: health, statuses: statuses, suspects: actions.Suspects, losses: actions.Losses, exits: actions.Exits}
 }
 
 func sendToProxy(socket net.PacketConn, proxy flowtable.Proxy, packet []byte, address net.Addr) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -45,6 +46,7 @@ type flowSwitch struct {
 	reconcileRequests chan struct{}
 	// routeMutex guards all of tunnel but its table.
 	routeMutex sync.Mutex
+	hold       packetHold
 
 	// mutex guards the tunnel's table, the flows' marks and the fields below.
 	mutex            sync.Mutex
@@ -101,6 +103,11 @@ func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credent
 		return err
 	}
 	defer resetQueue.Close()
+	holdQueue, err := rawtcp.OpenQueue(holdQueueNumber, math.MaxUint16, s.hold.addPacket)
+	if err != nil {
+		return err
+	}
+	defer holdQueue.Close()
 	s.registerMetrics(metrics)
 
 	GetFlows.Handle(mux, s.getFlows)
@@ -160,7 +167,8 @@ func (s *flowSwitch) runTick(ctx context.Context) error {
 	if s.installed.Load() == nil {
 		return err
 	}
-	s.ruleErr.Set(errors.Join(err, s.tunnel.table.RestoreRules()))
+	holdErr := s.hold.setSuspects(s.tunnel.table, listPeers(slices.Concat(observed.suspects, s.fencedProxies)))
+	s.ruleErr.Set(errors.Join(err, holdErr, s.tunnel.table.RestoreRules()))
 	if !wasInstalled {
 		observed.losses = s.fencedProxies
 	}

@@ -114,11 +114,13 @@ func (r switchRules) compareSourceRoute(operator expr.CmpOp) nftrule.Clause {
 }
 
 func (r switchRules) addSteeringRules(table *nftrule.Table, steer nftrule.Chain) {
+	heldProxies := table.AddSet(buildHeldProxies())
 	if len(r.buckets) == 0 {
 		// No proxy is left to reset the open flows.
 		steer.AddRule(matchSYN(false), nftrule.MatchState(expr.CtStateBitESTABLISHED), nftrule.MatchAnyBit(loadFlowMark, []byte{0xff, 0xff, 0xff, 0xff}), sendReset)
 		return
 	}
+	addHoldRule(steer, heldProxies)
 	var liveMarks [][]byte
 	for _, proxy := range r.liveProxies {
 		liveMarks = append(liveMarks, proxy.encodeMark())
