@@ -242,7 +242,7 @@ func (c *recordedConsole) checkChartPeriods() {
 	}
 	batch.Seal(record.BatchID{Series: 1})
 	tlsConfig := c.captures.Authority.Issue("agent-1", pki.RoleAgent).ClientConfig(pki.RoleCapture)
-	conn, _, err := transport.OpenAppend(c.t.Context(), tlsConfig, c.captures.Nodes[0].Node, record.Interactive, record.BatchSet{}, nil)
+	conn, _, err := transport.OpenAppend(c.t.Context(), tlsConfig, c.captures.Nodes[0].Node, record.Interactive, record.BatchSet{})
 	testenv.RequireNoError(c.t, err)
 	defer conn.Close()
 	testenv.RequireNoError(c.t, conn.SendFrame(transport.KindBatch, batch))

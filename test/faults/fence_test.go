@@ -1,11 +1,7 @@
 package faults_test
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"syscall"
@@ -13,8 +9,6 @@ import (
 	"time"
 
 	"decoysplice/internal/base/testenv"
-	"decoysplice/internal/capture/record"
-	"decoysplice/internal/capture/segment"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
@@ -74,22 +68,6 @@ func TestLostMachineIsTakenOverWhileASwitchIsStopped(t *testing.T) {
 	if count := c.countEndedSessions(); count > 0 {
 		t.Fatalf("%d sessions are listed as ended", count)
 	}
-}
-
-// Only the capture nodes know of the takeover, whose successor writes no record.
-func TestFencedOwnerReleasesItsDecoysAndClosesItsLog(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, "smtp", lab.Options{Sessions: shortGracePeriod})
-	clients, fences := c.startOnFirstProxy(1), record.Fences{}
-	for line := range bytes.Lines(c.RunCLI(t, "sessions", "list", "--json")) {
-		var listed struct{ ID record.SessionID }
-		testenv.RequireNoError(t, json.Unmarshal(line, &listed))
-		fences[listed.ID] = 1
-	}
-	node, encoded := c.deployment.Captures[0], segment.EncodeChecksummed(map[string]record.Fences{"proxy-1": fences})
-	testenv.RequireNoError(t, errors.Join(os.WriteFile(filepath.Join(node.Directory, "fences"), encoded, 0o600), c.Restart(node.Name)))
-	c.waitForLeases(leaseCounts{})
-	testenv.WaitUntil(t, "the log has closed all sessions", func() bool { return c.countEndedSessions() == len(clients) })
 }
 
 // The former owner learns of the takeover before the backup has the leases.

@@ -25,7 +25,7 @@ func startRawLog(t *testing.T) (*Index, func(epoch uint16, sequence uint64, cont
 	tlsConfig := cluster.Authority.Issue("proxy-1", pki.RoleProxy).ClientConfig(pki.RoleCapture)
 	var conns []*transport.Conn
 	for _, member := range cluster.Nodes { // A reader may skip a slow node, so each record needs both copies.
-		conn, _, err := transport.OpenAppend(t.Context(), tlsConfig, member.Node, record.Interactive, record.BatchSet{}, nil)
+		conn, _, err := transport.OpenAppend(t.Context(), tlsConfig, member.Node, record.Interactive, record.BatchSet{})
 		testenv.RequireNoError(t, err)
 		t.Cleanup(conn.Close)
 		conns = append(conns, conn)

@@ -35,7 +35,7 @@ func TestEndThatMayBeLostIsMarkedWithoutAnIndex(t *testing.T) {
 
 	var lost record.BatchSet
 	lost.Add(record.BatchID{})
-	conn, _, err := transport.OpenAppend(t.Context(), cluster.Authority.Issue("proxy-1", pki.RoleProxy).ClientConfig(pki.RoleCapture), node.Node, record.Interactive, lost, nil)
+	conn, _, err := transport.OpenAppend(t.Context(), cluster.Authority.Issue("proxy-1", pki.RoleProxy).ClientConfig(pki.RoleCapture), node.Node, record.Interactive, lost)
 	testenv.RequireNoError(t, err)
 	conn.Close()
 	testenv.WaitUntil(t, "the loss is reported", func() bool { return node.RequestStatus(transport.OperationStatus).LostCount > 0 })

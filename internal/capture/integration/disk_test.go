@@ -154,16 +154,3 @@ func TestOfflineReadReportsBatchesWithoutAnIntactCopy(t *testing.T) {
 		}
 	}
 }
-
-func TestLastPositionsAreRefusedIfTheirScanFindsDamage(t *testing.T) {
-	cluster := startCluster(t, 0, "a", "b")
-	w := cluster.NewWriter("proxy")
-	attacker, batches := openSession(w), w.ListUnfinishedBatches()
-	attacker.requireDurable(t, attacker.appendRecord(keystrokeSize))
-	for _, member := range cluster.Nodes {
-		member.Volume.CorruptData(buildPayload(attacker.id, 1, keystrokeSize))
-	}
-	if positions, err := w.FindLastPositions(t.Context(), cluster.ListCaptures(), batches); err == nil {
-		t.Errorf("the positions are %v, expected an error", positions)
-	}
-}

@@ -28,7 +28,7 @@ func TestRepairReplacesTheCopiesOfADeadNode(t *testing.T) {
 func TestRepairCompletesTheWriteOfADeadProxy(t *testing.T) {
 	cluster := startCluster(t, fastRepair, "a", "b", "c")
 	tlsConfig := cluster.Authority.Issue("proxy", pki.RoleProxy).ClientConfig(pki.RoleCapture)
-	conn, _, err := transport.OpenAppend(t.Context(), tlsConfig, cluster.Nodes[0].Node, record.Interactive, record.BatchSet{}, nil)
+	conn, _, err := transport.OpenAppend(t.Context(), tlsConfig, cluster.Nodes[0].Node, record.Interactive, record.BatchSet{})
 	if err != nil {
 		t.Fatal(err)
 	}

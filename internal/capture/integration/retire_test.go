@@ -63,7 +63,7 @@ func TestBatchesThatExpiredOnRemovedNodesAreNotLost(t *testing.T) {
 func TestFragmentedInventoryIsReportedInPages(t *testing.T) {
 	cluster := startCluster(t, noRepair, "a")
 	tlsConfig, first := cluster.Authority.Issue("proxy", pki.RoleProxy).ClientConfig(pki.RoleCapture), cluster.Nodes[0]
-	conn, ack, err := transport.OpenAppend(t.Context(), tlsConfig, first.Node, record.Bulk, record.BatchSet{}, nil)
+	conn, ack, err := transport.OpenAppend(t.Context(), tlsConfig, first.Node, record.Bulk, record.BatchSet{})
 	testenv.RequireNoError(t, err)
 	defer conn.Close()
 	const batchCount = transport.PageRangeLimit + 100

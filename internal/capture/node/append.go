@@ -2,9 +2,6 @@ package node
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,26 +24,14 @@ type appendSession struct {
 	receivedCount, syncedCount atomic.Uint64
 	// writeMutex is held while writing to conn, and keeps acknowledgements ascending.
 	writeMutex sync.Mutex
-	fences     *fenceTable
-	writerName string
-	// owesFences is set if a transport.KindFences frame must precede the next acknowledgement.
-	// It is read after syncedCount.
-	owesFences atomic.Bool
-	// acceptsDisk is as in transport.Request. writeMutex guards sentVersion.
-	acceptsDisk bool
-	sentVersion *store.DiskVersion
 }
 
-func (n *Node) serveAppend(ctx context.Context, conn *transport.Conn, writerName string, request transport.Request) error {
+func (n *Node) serveAppend(ctx context.Context, conn *transport.Conn, request transport.Request) error {
 	if err := n.store.CheckWritable(request.Lane); err != nil {
 		return err
 	}
 	ctx, abort := context.WithCancelCause(ctx)
-	session := &appendSession{store: n.store, conn: conn, lane: request.Lane, abort: abort, wakeup: make(chan struct{}, 1), fences: n.fences, writerName: writerName, acceptsDisk: request.AcceptsDisk}
-	if request.AcceptsFences {
-		<-n.fences.recovered
-		defer n.fences.addSession(session)()
-	}
+	session := &appendSession{store: n.store, conn: conn, lane: request.Lane, abort: abort, wakeup: make(chan struct{}, 1)}
 	var receiver sync.WaitGroup
 	receiver.Go(func() { abort(session.receiveBatches(ctx)) })
 	err := session.sendAcks(ctx)
@@ -64,7 +49,7 @@ func (s *appendSession) receiveBatches(ctx context.Context) error {
 			buffer = new([]byte)
 		}
 		s.conn.SetReadBuffer(*buffer)
-		body, err := s.readBatch()
+		body, err := s.conn.ReadBody(transport.KindBatch)
 		if err != nil {
 			return err
 		}
@@ -81,21 +66,6 @@ func (s *appendSession) receiveBatches(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-	}
-}
-
-// readBatch also handles the confirmations of fences that precede the batch.
-func (s *appendSession) readBatch() ([]byte, error) {
-	for {
-		kind, body, err := s.conn.ReadFrame()
-		if err != nil || kind == transport.KindBatch {
-			return body, err
-		}
-		var confirmed record.Fences
-		if kind != transport.KindFences || json.Unmarshal(body, &confirmed) != nil {
-			return nil, fmt.Errorf("frame of kind %d is neither a batch nor a confirmation of fences", kind)
-		}
-		s.fences.confirmFences(s.writerName, confirmed)
 	}
 }
 
@@ -126,31 +96,13 @@ func (s *appendSession) trySendAck() bool {
 		return false
 	}
 	defer s.writeMutex.Unlock()
-	ack := s.getAck()
-	return !s.owesFences.Load() && s.conn.TrySendAck(ack)
+	return s.conn.TrySendAck(s.getAck())
 }
 
 func (s *appendSession) sendAck() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	ack := s.getAck()
-	if version := s.fences.diskVersion.Load(); s.acceptsDisk && version != s.sentVersion {
-		if err := s.writeJSON(transport.KindDisk, describeDisk(version)); err != nil {
-			return err
-		}
-		s.sentVersion = version
-	}
-	if s.owesFences.Swap(false) {
-		if err := s.writeJSON(transport.KindFences, s.fences.listFences(s.writerName)); err != nil {
-			return err
-		}
-	}
-	return s.conn.SendAck(ack)
-}
-
-func (s *appendSession) writeJSON(kind transport.Kind, value any) error {
-	encoded, err := json.Marshal(value)
-	return errors.Join(err, s.conn.WriteFrame(kind, encoded))
+	return s.conn.SendAck(s.getAck())
 }
 
 func (s *appendSession) sendAcks(ctx context.Context) error {

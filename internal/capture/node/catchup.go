@@ -68,7 +68,7 @@ func (n *Node) awaitCleanPasses(ctx context.Context) bool {
 				if _, err := transport.RequestStatus(ctx, n.clientTLS, reply.Node, transport.Request{Operation: transport.OperationAudit}); err != nil {
 					continue
 				}
-				if n.copyFences(ctx, reply.Node) != nil {
+				if n.copyRevocations(ctx, reply.Node) != nil {
 					continue
 				}
 				firstSeen[reply.Node] = reply.Status

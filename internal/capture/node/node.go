@@ -52,7 +52,7 @@ type Node struct {
 	statuses             *transport.StatusClient // set by Serve
 	incarnation          uint64
 	auditor              auditor
-	fences               *fenceTable
+	revocations          peerRevocations
 	arbiter              *arbiter.Server
 	ring                 atomic.Pointer[replica.Ring]
 	// storage is nil before SetStorage, and adopted before the first adoption.
@@ -110,11 +110,10 @@ func Open(options Options) (*Node, error) {
 		adoptionRequests: make(chan struct{}, 1),
 		scrubRequests:    make(chan struct{}, 1),
 		arbiter:          arbiter.NewServer(),
-		fences:           newFenceTable(opened.LoadFences()),
+		revocations:      peerRevocations{firstRound: make(chan struct{})},
 		incarnation:      rand.Uint64(),
 		auditor:          auditor{requests: make(chan struct{}, 1), manifest: manifest, isSaved: true},
 	}
-	n.fences.diskVersion.Store(new(opened.LoadDiskVersion()))
 	n.auditor.manifest.Expected.AddSet(opened.GetInventory())
 	n.auditor.requestAudit()
 	n.limits.Store(&options.Self)
@@ -145,8 +144,7 @@ func (n *Node) Serve(ctx context.Context, listener net.Listener) {
 	n.statuses = transport.NewStatusClient(ctx, n.clientTLS)
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
-	goroutines.Go(func() { n.recoverFences(ctx) })
-	goroutines.Go(func() { n.advanceDiskVersionPeriodically(ctx) })
+	goroutines.Go(func() { n.collectRevocations(ctx) })
 	goroutines.Go(func() { newRepairer(n).run(ctx) })
 	goroutines.Go(func() { n.trackCatchUp(ctx) })
 	goroutines.Go(func() { n.announceBatches(ctx) })

@@ -78,7 +78,7 @@ func (n *Node) copyBatches(ctx context.Context, target config.Node, batches reco
 	// The timeout ends a write to a target that has stopped reading.
 	ctx, cancel := context.WithTimeout(ctx, 3*maxCopyDuration)
 	defer cancel()
-	conn, ack, err := transport.OpenAppend(ctx, n.clientTLS, target, record.Bulk, record.BatchSet{}, nil)
+	conn, ack, err := transport.OpenAppend(ctx, n.clientTLS, target, record.Bulk, record.BatchSet{})
 	if err != nil {
 		return err
 	}

@@ -32,14 +32,10 @@ var allowedRoles = map[transport.Operation][]pki.Role{
 	transport.OperationAdopt:  {pki.RoleCapture},
 	transport.OperationAudit:  {pki.RoleCapture},
 
-	transport.OperationRelease:       {pki.RoleCapture},
-	transport.OperationAcceptLoss:    {pki.RoleOperator},
-	transport.OperationLastPositions: {pki.RoleProxy},
-	transport.OperationFence:         {pki.RoleProxy},
-	transport.OperationListFences:    {pki.RoleProxy, pki.RoleAgent},
-	transport.OperationProbeWriter:   {pki.RoleProxy},
-	transport.OperationArbitrate:     {pki.RoleProxy},
-	transport.OperationReplicate:     {pki.RoleProxy},
+	transport.OperationRelease:    {pki.RoleCapture},
+	transport.OperationAcceptLoss: {pki.RoleOperator},
+	transport.OperationArbitrate:  {pki.RoleProxy},
+	transport.OperationReplicate:  {pki.RoleProxy},
 }
 
 func listClientRoles() []pki.Role { return slices.Concat(slices.Collect(maps.Values(allowedRoles))...) }
@@ -88,7 +84,7 @@ func (n *Node) serveConnection(ctx context.Context, socket net.Conn) error {
 }
 
 func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request transport.Request) error {
-	caller, role := pki.GetPeer(conn.ConnectionState())
+	_, role := pki.GetPeer(conn.ConnectionState())
 	if err := n.checkRequest(request, role); err != nil {
 		return err
 	}
@@ -97,15 +93,7 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 	}
 	switch request.Operation {
 	case transport.OperationAppend:
-		return n.serveAppend(ctx, conn, caller, request)
-	case transport.OperationLastPositions:
-		return n.serveLastPositions(ctx, conn, request.Batches)
-	case transport.OperationFence:
-		return n.serveFence(ctx, conn, request)
-	case transport.OperationListFences:
-		return n.serveFenceList(conn, caller, request)
-	case transport.OperationProbeWriter:
-		return conn.SendJSON(n.fences.probeWriter(request.Writer))
+		return n.serveAppend(ctx, conn, request)
 	case transport.OperationArbitrate:
 		return n.arbiter.Serve(conn.GetStream())
 	case transport.OperationReplicate:
@@ -140,10 +128,7 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 	// CorruptCount is read before Held, so a loss in between shows in the next status.
 	status := n.getStatus()
 	n.describeBatches(&status, request.Batches)
-	if request.ListsFences {
-		status.Fences = n.fences.listAllFences()
-	}
-	if request.ListsFences && role == pki.RoleCapture {
+	if request.ListsRevocations && role == pki.RoleCapture {
 		status.Revocations = n.options.Credentials.ListEnforcedRevocations()
 	}
 	return conn.SendStatus(request, status)

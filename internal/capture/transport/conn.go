@@ -45,12 +45,9 @@ const (
 	KindLoss
 	// KindNodes starts a scan, and carries all capture nodes as JSON.
 	KindNodes
-	// KindFences carries record.Fences as JSON to a writer, which applies them and sends the frame back.
-	KindFences
+	_ // Earlier releases use this number.
 	// KindAcceptance precedes the entries of a scan, and carries the time of the last accepted loss in RFC 3339.
 	KindAcceptance
-	// KindDisk carries a Disk as JSON to a writer, before the first Ack and after each change.
-	KindDisk
 )
 
 // Conn is a framed connection. One goroutine may read while another writes.
@@ -61,8 +58,6 @@ type Conn struct {
 	// The headers are fields so that they are not allocated for each frame.
 	readHeader, writeHeader [frameHeaderSize]byte
 	stopWatching            func() bool
-	// handleNotice is as in OpenAppend.
-	handleNotice func(Kind, []byte) error
 }
 
 // Accept completes the server's handshake on socket. The connection is closed

@@ -53,16 +53,6 @@ const (
 	OperationRetire Operation = "retire"
 	// OperationAdopt makes the node serve archived segments and is answered by a Status.
 	OperationAdopt Operation = "adopt"
-	// OperationLastPositions is answered by a map from each session in the Batches to
-	// its highest record.PackPosition there.
-	OperationLastPositions Operation = "last-positions"
-	// OperationFence makes the node store Fences and send them to the Writer before any further
-	// Ack. It is then answered as OperationLastPositions is.
-	OperationFence Operation = "fence"
-	// OperationListFences is answered by the fences of the caller.
-	OperationListFences Operation = "list-fences"
-	// OperationProbeWriter is answered by whether the process of the Writer answers the node.
-	OperationProbeWriter Operation = "probe-writer"
 	// OperationReplicate makes the node repair its batches of the Query's scope. It is answered
 	// by whether another machine has them all.
 	OperationReplicate Operation = "replicate"
@@ -97,16 +87,8 @@ type Request struct {
 	ChangeIndex uint16 `json:"change_index,omitempty"`
 	// Segments applies to OperationAdopt.
 	Segments []segment.Location `json:"segments,omitempty"`
-	// Writer is the name in the certificate of the writer that the operation is about.
-	Writer string `json:"writer,omitempty"`
-	// Fences applies to OperationFence.
-	Fences record.Fences `json:"fences,omitempty"`
-	// AcceptsFences lets the node send KindFences frames in an OperationAppend.
-	AcceptsFences bool `json:"accepts_fences,omitempty"`
-	// AcceptsDisk lets it send KindDisk frames, and one before the answer to an OperationListFences.
-	AcceptsDisk bool `json:"accepts_disk,omitempty"`
-	// ListsFences asks for Status.Fences.
-	ListsFences bool `json:"lists_fences,omitempty"`
+	// ListsRevocations asks for Status.Revocations.
+	ListsRevocations bool `json:"lists_fences,omitempty"`
 	// AcceptsPages lets the node split its Status, as in Status.HasMore.
 	AcceptsPages bool `json:"accepts_pages,omitempty"`
 	// ListsNodes makes an OperationScan start with a KindNodes frame.
@@ -117,16 +99,6 @@ type Request struct {
 	AwaitsAudit bool `json:"awaits_audit,omitempty"`
 	// KeepsWritable makes an OperationRetire fail unless enough other machines accept writes.
 	KeepsWritable bool `json:"keeps_writable,omitempty"`
-}
-
-// Disk is the version of a node's disk.
-type Disk struct {
-	// ID changes when the disk is replaced.
-	ID int64 `json:"id"`
-	// Counter falls only when an earlier state of the disk is restored.
-	Counter uint64 `json:"counter"`
-	// Age is the time since the disk was empty.
-	Age time.Duration `json:"age"`
 }
 
 // Ack is a cumulative acknowledgement, encoded as count u64 | pressure u8.
@@ -154,11 +126,6 @@ func (c *Conn) TrySendAck(ack Ack) bool {
 func (c *Conn) ReadAck() (Ack, error) {
 	c.SetReadTimeout(ackTimeout)
 	kind, body, err := c.ReadFrame()
-	for ; err == nil && (kind == KindFences || kind == KindDisk) && c.handleNotice != nil; kind, body, err = c.ReadFrame() {
-		if err := c.handleNotice(kind, body); err != nil {
-			return Ack{}, err
-		}
-	}
 	if err != nil {
 		return Ack{}, err
 	}
@@ -202,42 +169,18 @@ func (c *Conn) sendRequest(node config.Node, request Request) error {
 }
 
 // OpenAppend returns a connection on which node accepts batches for lane, and
-// the node's first Ack. durable is as Request.Batches. handleNotice, unless it is nil, receives
-// each KindFences and KindDisk frame before ReadAck returns the following Ack.
-func OpenAppend(ctx context.Context, tlsConfig *tls.Config, node config.Node, lane record.Lane, durable record.BatchSet, handleNotice func(Kind, []byte) error) (*Conn, Ack, error) {
-	conn, err := Dial(ctx, tlsConfig, node, Request{Operation: OperationAppend, Lane: lane, Batches: durable, AcceptsFences: handleNotice != nil, AcceptsDisk: handleNotice != nil})
+// the node's first Ack. durable is as Request.Batches.
+func OpenAppend(ctx context.Context, tlsConfig *tls.Config, node config.Node, lane record.Lane, durable record.BatchSet) (*Conn, Ack, error) {
+	conn, err := Dial(ctx, tlsConfig, node, Request{Operation: OperationAppend, Lane: lane, Batches: durable})
 	if err != nil {
 		return nil, Ack{}, err
 	}
-	conn.handleNotice = handleNotice
 	ack, err := conn.ReadAck()
 	if err != nil {
 		conn.Close()
 		return nil, Ack{}, err
 	}
 	return conn, ack, nil
-}
-
-// ListFences returns the caller's fences on node, and the disk that has them. That is nil for a node of an earlier build.
-func ListFences(ctx context.Context, tlsConfig *tls.Config, node config.Node) (fences record.Fences, disk *Disk, err error) {
-	conn, err := Dial(ctx, tlsConfig, node, Request{Operation: OperationListFences, AcceptsDisk: true})
-	if err != nil {
-		return nil, nil, err
-	}
-	defer conn.Close()
-	kind, body, err := conn.ReadFrame()
-	switch {
-	case err != nil:
-	case kind == KindDisk:
-		if err = json.Unmarshal(body, &disk); err == nil {
-			err = conn.ReadJSON(&fences)
-		}
-	case kind == KindJSON:
-		err = json.Unmarshal(body, &fences)
-	default:
-		err = fmt.Errorf("frame kind %d is not valid in a list of fences", kind)
-	}
-	return fences, disk, err
 }
 
 // Scan runs query on node and passes the results to visitor. visitNodes, unless it is nil,

@@ -53,9 +53,7 @@ type Status struct {
 	IsRetirementPending bool `json:"is_retirement_pending,omitempty"`
 	// RecoveryAge is the time since a damaged batch last became readable again, or 0.
 	RecoveryAge time.Duration `json:"recovery_age,omitempty"`
-	// Fences holds the fences that each writer has not confirmed to the node.
-	Fences map[string]record.Fences `json:"fences,omitempty"`
-	// Revocations accompanies Fences if a capture node asks.
+	// Revocations is set if a capture node asks for it.
 	Revocations pki.Revocations `json:"revocations,omitempty"`
 	// HasMore is true if another Status follows, with more of each set of batches.
 	HasMore bool `json:"has_more,omitempty"`

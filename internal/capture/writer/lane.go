@@ -62,9 +62,7 @@ type lane struct {
 	links         map[string]*link
 	nextIDs       map[[replica.CopyCount]string]record.BatchID
 	durableIDs    record.BatchSet
-	// The lane has used seriesCount consecutive series from firstSeries on.
-	firstSeries uint64
-	seriesCount atomic.Uint64
+	nextSeries    uint64
 }
 
 func newLane(ctx context.Context, writer *Writer, id record.Lane) *lane {
@@ -78,7 +76,7 @@ func newLane(ctx context.Context, writer *Writer, id record.Lane) *lane {
 		links:   make(map[string]*link),
 		nextIDs: make(map[[replica.CopyCount]string]record.BatchID),
 
-		firstSeries: rand.Uint64(),
+		nextSeries: rand.Uint64(),
 	}
 	l.tracker = replica.NewTracker(l, replica.Options{Machine: writer.machine, IsInteractive: id == record.Interactive, KeepsNodes: writer.keepsNodes})
 	return l
@@ -158,9 +156,6 @@ func (l *lane) advanceLocked() {
 // open batch must be flushed, or zero if only an event can make one ready.
 func (l *lane) submitBatches(now time.Time) time.Time {
 	for l.tracker.Available() {
-		if l.writer.isHeld() {
-			return now.Add(holdPollInterval)
-		}
 		ready, deadline := l.takeReadyBatch(now)
 		if ready == nil {
 			return deadline
@@ -214,7 +209,8 @@ func (l *lane) Seal(sealed *batch, nodes [replica.CopyCount]string) {
 	}
 	id, ok := l.nextIDs[nodes]
 	if !ok {
-		id.Series = l.firstSeries + l.seriesCount.Add(1) - 1
+		id.Series = l.nextSeries
+		l.nextSeries++
 	}
 	sealed.data.Seal(id)
 	id.Number++
@@ -237,7 +233,7 @@ func (l *lane) Complete(durable *batch) {
 	}
 	l.writer.reportDurable(len(durable.data))
 	for _, stream := range durable.streams {
-		l.writer.completeUnlessFenced(stream, durable)
+		stream.completeBatch(durable)
 	}
 	if durable.completion != nil {
 		close(durable.completion)

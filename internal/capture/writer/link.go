@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"bytes"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -51,8 +50,6 @@ type connection struct {
 	wakeup chan struct{}
 	mutex  sync.Mutex
 	queue  []*batch
-	// confirmation, unless it is nil, is the body of a transport.KindFences frame to send back.
-	confirmation []byte
 	// isBacklogged is true while sendBatches, and not enqueue, writes to conn.
 	isBacklogged bool
 }
@@ -84,17 +81,7 @@ func (k *link) serveConnection(ctx context.Context) error {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	current := &connection{abort: abort, wakeup: make(chan struct{}, 1)}
-	observeDisk := k.lane.writer.recovery.startConnection(k.node)
-	conn, ack, err := transport.OpenAppend(ctx, k.lane.writer.tls, k.node, k.lane.id, k.lane.listDurable(), func(kind transport.Kind, encoded []byte) error {
-		if kind == transport.KindDisk {
-			return observeDisk(encoded)
-		}
-		err := k.lane.writer.fences.addFences(encoded)
-		if err == nil {
-			current.confirmFences(encoded)
-		}
-		return err
-	})
+	conn, ack, err := transport.OpenAppend(ctx, k.lane.writer.tls, k.node, k.lane.id, k.lane.listDurable())
 	if err != nil {
 		return err
 	}
@@ -136,13 +123,6 @@ func (c *connection) enqueue(queued *batch) {
 	}
 }
 
-func (c *connection) confirmFences(encoded []byte) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.confirmation = bytes.Clone(encoded)
-	signal(c.wakeup)
-}
-
 func (c *connection) sendBatches(ctx context.Context) error {
 	var batches []*batch
 	for {
@@ -153,14 +133,7 @@ func (c *connection) sendBatches(ctx context.Context) error {
 		}
 		c.mutex.Lock()
 		batches, c.queue, c.isBacklogged = c.queue, batches[:0], true
-		confirmation := c.confirmation
-		c.confirmation = nil
 		c.mutex.Unlock()
-		if confirmation != nil {
-			if err := c.conn.WriteFrame(transport.KindFences, confirmation); err != nil {
-				return err
-			}
-		}
 		for _, sent := range batches {
 			if err := c.conn.WriteFrame(transport.KindBatch, sent.data); err != nil {
 				return err

@@ -24,10 +24,9 @@ const (
 // methods copy their argument, never block, and return the record's sequence
 // number. A record is sent at once only if a caller awaits it or a later one.
 type Stream struct {
-	writer   *Writer
-	id       record.SessionID
-	epoch    uint16
-	openTime time.Time
+	writer *Writer
+	id     record.SessionID
+	epoch  uint16
 
 	// mutex guards the rest. It is taken before a lane's mutex.
 	mutex        sync.Mutex
@@ -64,7 +63,7 @@ type waiter struct {
 
 // OpenStream starts the log of the session id. Each id is opened only once.
 func (w *Writer) OpenStream(id record.SessionID) *Stream {
-	return &Stream{writer: w, id: id, openTime: time.Now()}
+	return &Stream{writer: w, id: id}
 }
 
 // AppendWire appends bytes as they were received from the attacker.

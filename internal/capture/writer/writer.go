@@ -12,11 +12,9 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/replica"
-	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/cluster/config"
 )
 
@@ -56,14 +54,11 @@ type Writer struct {
 	tls        *tls.Config
 	lanes      [record.LaneCount]*lane
 	throttle   throttle
-	fences     fenceSet
-	recovery   fenceRecovery
 	done       <-chan struct{}
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
 	outputLimiter outputLimiter
-	holdCondition atomic.Pointer[func() bool]
 
 	backlogBytes, durableBytes, sentBytes, batchCount atomic.Int64
 	interactiveCount, squaredLatencySum               atomic.Int64
@@ -89,8 +84,6 @@ type Statistics struct {
 func New(options Options) *Writer {
 	ctx, cancel := context.WithCancel(context.Background())
 	w := &Writer{machine: options.Machine, position: options.Position, keepsNodes: options.KeepsNodes, tls: options.TLS, done: ctx.Done(), cancel: cancel}
-	w.fences.epochs = record.Fences{}
-	w.recovery = fenceRecovery{startTime: time.Now(), disks: map[string]transport.Disk{}, requests: make(chan struct{}, 1)}
 	for id := range record.LaneCount {
 		w.lanes[id] = newLane(ctx, w, id)
 	}
@@ -98,14 +91,12 @@ func New(options Options) *Writer {
 	for _, lane := range w.lanes {
 		w.goroutines.Go(lane.run)
 	}
-	w.goroutines.Go(func() { w.recoverFences(ctx) })
 	return w
 }
 
 // SetNodes replaces the list of capture nodes. It does not block.
 func (w *Writer) SetNodes(nodes []config.Capture) {
 	ring := replica.NewRing(nodes)
-	w.recovery.nodes.Store(&ring)
 	for _, lane := range w.lanes {
 		lane.nextRing.Store(&ring)
 		signal(lane.wakeup)
