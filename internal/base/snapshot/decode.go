@@ -8,17 +8,18 @@ import (
 )
 
 type decoder struct {
-	input     []byte
-	externals []*Externals
+	Codec
+	input []byte
+	// pointers has an invalid value for each target that was skipped.
 	pointers  []reflect.Value
 	restorers []Restorer
 }
 
-// Decode stores a result of Encode in the target of the pointer root.
-func Decode(encoded []byte, root any, externals ...*Externals) (err error) {
+// Decode stores a result of Append in the target of the pointer root.
+func (c Codec) Decode(encoded []byte, root any) (err error) {
 	defer recoverFailure(&err)
-	d := decoder{input: encoded, externals: externals}
-	d.decodeValues(reflect.ValueOf(root).UnsafePointer(), reflect.TypeOf(root).Elem(), 1)
+	d := decoder{Codec: c, input: encoded}
+	d.decodeValues(reflect.ValueOf(root).UnsafePointer(), getLayout(reflect.TypeOf(root).Elem()), 1)
 	if len(d.input) > 0 {
 		failf("the snapshot has %d extra bytes", len(d.input))
 	}
@@ -53,35 +54,34 @@ func (d *decoder) readBytes(size uint64) []byte {
 
 func (d *decoder) readString() string { return string(d.readBytes(d.readUint())) }
 
-func (d *decoder) decodeValues(first unsafe.Pointer, valueType reflect.Type, count int) {
-	layout, size, fingerprint := getLayout(valueType), valueType.Size(), d.readUint()
-	if fingerprint != layout.fingerprint {
-		failf("the snapshot is from a build in which type %s has other fields", valueType)
-	}
-	if layout.isPlain(size) {
-		d.decodePart(first, &part{size: uintptr(count) * size})
-		return
-	}
-	for index := range uintptr(count) {
-		for partIndex := range layout.parts {
-			current := &layout.parts[partIndex]
-			d.decodePart(unsafe.Add(first, index*size+current.offset), current)
+// decodeValues skips the values if l is nil.
+func (d *decoder) decodeValues(first unsafe.Pointer, l *layout, count int) {
+	switch fingerprint := binary.LittleEndian.Uint32(d.readBytes(4)); {
+	case l == nil || fingerprint != l.fingerprint:
+		d.convertValues(first, l, count, fingerprint)
+	case l.isPlain:
+		size := uintptr(count) * l.size
+		copy(unsafe.Slice((*byte)(first), size), d.readBytes(uint64(size)))
+	default:
+		for index := range uintptr(count) {
+			for partIndex := range l.parts {
+				current := &l.parts[partIndex]
+				d.decodePart(unsafe.Add(first, index*l.size+current.offset), current)
+			}
 		}
 	}
 }
 
 func (d *decoder) decodePart(address unsafe.Pointer, current *part) {
-	switch current.kind {
-	case partPlain:
-		copy(unsafe.Slice((*byte)(address), current.size), d.readBytes(uint64(current.size)))
-	case partString:
+	switch {
+	case current.isPlain():
+		copy(unsafe.Slice((*byte)(address), current.Size), d.readBytes(uint64(current.Size)))
+	case current.Kind == kindString:
 		*(*string)(address) = d.readString()
-	case partText:
+	case current.Kind == kindText:
 		requireNoError(reflect.NewAt(current.valueType, address).Interface().(textCodec).UnmarshalText(d.readBytes(d.readUint())))
-	case partSlice:
-		reflect.NewAt(current.valueType, address).Elem().Set(d.decodeSlice(current.valueType))
-	case partReference:
-		decoded := d.decodeReference(current.valueType)
+	default:
+		decoded := d.decodeReference(current)
 		if !decoded.Type().AssignableTo(current.valueType) {
 			failf("the snapshot has a value of type %s, expected %s", decoded.Type(), current.valueType)
 		}
@@ -89,46 +89,34 @@ func (d *decoder) decodePart(address unsafe.Pointer, current *part) {
 	}
 }
 
-func (d *decoder) decodeNew(valueType reflect.Type) reflect.Value {
-	pointer := reflect.New(valueType)
-	d.decodeValues(pointer.UnsafePointer(), valueType, 1)
+func (d *decoder) decodeNew(l *layout) reflect.Value {
+	pointer := reflect.New(l.valueType)
+	d.decodeValues(pointer.UnsafePointer(), l, 1)
 	return pointer.Elem()
 }
 
-func (d *decoder) decodeSlice(sliceType reflect.Type) reflect.Value {
-	header := d.readUint()
-	if header == tagNil {
-		return reflect.Zero(sliceType)
-	}
-	length := d.checkCount(header - 1)
-	slice := reflect.MakeSlice(sliceType, length, length)
-	if length > 0 {
-		d.decodeValues(slice.UnsafePointer(), sliceType.Elem(), length)
-	}
-	return slice
-}
-
-func (d *decoder) decodeReference(valueType reflect.Type) reflect.Value {
-	tag := d.readUint()
-	switch {
+func (d *decoder) decodeReference(current *part) reflect.Value {
+	switch tag := d.readUint(); {
 	case tag == tagNil:
-		return reflect.Zero(valueType)
+		return reflect.Zero(current.valueType)
+	case current.Kind == kindSlice:
+		return d.decodeSlice(current, tag)
 	case tag == tagExternal:
 		return d.findExternal(d.readString())
 	case tag == tagError:
 		return reflect.ValueOf(errors.New(d.readString()))
 	case tag == tagRepeated:
 		index := d.readUint()
-		if index >= uint64(len(d.pointers)) {
-			failf("the snapshot refers to pointer %d of %d", index, len(d.pointers))
+		if index >= uint64(len(d.pointers)) || !d.pointers[index].IsValid() {
+			failf("field %s refers to pointer %d of %d, which is in no known field", current.Path, index, len(d.pointers))
 		}
 		return d.pointers[index]
-	case valueType.Kind() == reflect.Pointer:
-		return d.decodePointer(valueType)
-	case valueType.Kind() == reflect.Map:
-		decoded := reflect.MakeMap(valueType)
+	case current.Kind == kindPointer:
+		return d.decodePointer(current.element)
+	case current.Kind == kindMap:
+		decoded := reflect.MakeMap(current.valueType)
 		for range d.checkCount(d.readUint()) {
-			decoded.SetMapIndex(d.decodeNew(valueType.Key()), d.decodeNew(valueType.Elem()))
+			decoded.SetMapIndex(d.decodeNew(current.key), d.decodeNew(current.element))
 		}
 		return decoded
 	}
@@ -136,13 +124,29 @@ func (d *decoder) decodeReference(valueType reflect.Type) reflect.Value {
 	if registeredTypes[name] == nil {
 		failf("the snapshot has the unknown type %q", name)
 	}
-	return d.decodeNew(registeredTypes[name])
+	return d.decodeNew(getLayout(registeredTypes[name]))
 }
 
-func (d *decoder) decodePointer(pointerType reflect.Type) reflect.Value {
-	pointer := reflect.New(pointerType.Elem())
+func (d *decoder) decodeSlice(current *part, header uint64) reflect.Value {
+	if header == tagAttachment {
+		id := d.readUint()
+		if d.Attachments == nil || d.Attachments.FindAttachment(id) == nil {
+			failf("field %s refers to the unknown attachment %d", current.Path, id)
+		}
+		return reflect.ValueOf(d.Attachments.FindAttachment(id))
+	}
+	length := d.checkCount(header - sliceHeaderOffset)
+	slice := reflect.MakeSlice(current.valueType, length, length)
+	if length > 0 {
+		d.decodeValues(slice.UnsafePointer(), current.element, length)
+	}
+	return slice
+}
+
+func (d *decoder) decodePointer(target *layout) reflect.Value {
+	pointer := reflect.New(target.valueType)
 	d.pointers = append(d.pointers, pointer)
-	d.decodeValues(pointer.UnsafePointer(), pointerType.Elem(), 1)
+	d.decodeValues(pointer.UnsafePointer(), target, 1)
 	if restorer, ok := pointer.Interface().(Restorer); ok {
 		d.restorers = append(d.restorers, restorer)
 	}
@@ -150,7 +154,7 @@ func (d *decoder) decodePointer(pointerType reflect.Type) reflect.Value {
 }
 
 func (d *decoder) findExternal(name string) (found reflect.Value) {
-	for _, externals := range d.externals {
+	for _, externals := range d.Externals {
 		if !found.IsValid() {
 			found = externals.values[name]
 		}

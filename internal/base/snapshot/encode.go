@@ -1,31 +1,37 @@
 package snapshot
 
 import (
-	"bytes"
 	"encoding/binary"
 	"reflect"
+	"slices"
 	"sync"
 	"unsafe"
 )
 
 type encoder struct {
-	output    []byte
-	externals []*Externals
-	pointers  map[reference]int
-	text      []byte
+	Codec
+	output   []byte
+	pointers map[reference]int
+	text     []byte
 }
 
 var encoders = sync.Pool{New: func() any { return &encoder{pointers: map[reference]int{}} }}
 
-// Encode serializes the target of the pointer root. Nothing may change it meanwhile.
-func Encode(root any, externals ...*Externals) (encoded []byte, err error) {
+// Append appends the target of the pointer root to buffer. Nothing may change it meanwhile.
+func (c Codec) Append(buffer []byte, root any) (extended []byte, err error) {
 	defer recoverFailure(&err)
 	e := encoders.Get().(*encoder)
-	defer encoders.Put(e)
-	defer clear(e.pointers)
-	e.output, e.externals = e.output[:0], externals
-	e.encodeTarget(reflect.ValueOf(root))
-	return bytes.Clone(e.output), nil
+	defer e.release()
+	e.Codec, e.output = c, buffer
+	pointer := reflect.ValueOf(root)
+	e.encodeValues(pointer.UnsafePointer(), getLayout(pointer.Type().Elem()), 1)
+	return e.output, nil
+}
+
+func (e *encoder) release() {
+	clear(e.pointers)
+	e.Codec, e.output = Codec{}, nil
+	encoders.Put(e)
 }
 
 func (e *encoder) appendUint(number uint64) { e.output = binary.AppendUvarint(e.output, number) }
@@ -36,107 +42,139 @@ func (e *encoder) appendString(text string) {
 }
 
 // encodeValues encodes count consecutive values.
-func (e *encoder) encodeValues(first unsafe.Pointer, valueType reflect.Type, count int) {
-	layout, size := getLayout(valueType), valueType.Size()
-	e.appendUint(layout.fingerprint)
-	if layout.isPlain(size) {
-		e.output = append(e.output, unsafe.Slice((*byte)(first), count*int(size))...)
+func (e *encoder) encodeValues(first unsafe.Pointer, l *layout, count int) {
+	e.output = binary.LittleEndian.AppendUint32(e.output, l.fingerprint)
+	if l.isPlain {
+		e.output = append(e.output, unsafe.Slice((*byte)(first), count*int(l.size))...)
 		return
 	}
 	for index := range uintptr(count) {
-		for partIndex := range layout.parts {
-			current := &layout.parts[partIndex]
-			e.encodePart(unsafe.Add(first, index*size+current.offset), current)
+		for partIndex := range l.parts {
+			current := &l.parts[partIndex]
+			switch address := unsafe.Add(first, index*l.size+current.offset); {
+			case current.isPlain():
+				e.output = append(e.output, unsafe.Slice((*byte)(address), current.Size)...)
+			case current.Kind == kindString:
+				e.appendString(*(*string)(address))
+			case current.Kind == kindText:
+				e.encodeText(reflect.NewAt(current.valueType, address).Interface().(textCodec))
+			case *(*unsafe.Pointer)(address) == nil: // The first word of each remaining kind shows that.
+				e.output = append(e.output, tagNil)
+			default:
+				e.encodeReference(address, current)
+			}
 		}
 	}
 }
 
-func (e *encoder) encodePart(address unsafe.Pointer, current *part) {
-	switch {
-	case current.kind == partPlain:
-		e.output = append(e.output, unsafe.Slice((*byte)(address), current.size)...)
-	case current.kind == partString:
-		e.appendString(*(*string)(address))
-	case current.kind == partText:
-		var err error
-		e.text, err = reflect.NewAt(current.valueType, address).Interface().(textCodec).AppendText(e.text[:0])
-		requireNoError(err)
-		e.appendUint(uint64(len(e.text)))
-		e.output = append(e.output, e.text...)
-	case *(*unsafe.Pointer)(address) == nil: // The first word of each remaining kind shows that.
-		e.appendUint(tagNil)
-	case current.kind == partSlice:
-		header := *(*[]struct{})(address)
-		e.appendUint(uint64(len(header)) + 1)
-		if len(header) > 0 {
-			e.encodeValues(*(*unsafe.Pointer)(address), current.valueType.Elem(), len(header))
+func (e *encoder) encodeText(value textCodec) {
+	var err error
+	e.text, err = value.AppendText(e.text[:0])
+	requireNoError(err)
+	e.appendUint(uint64(len(e.text)))
+	e.output = append(e.output, e.text...)
+}
+
+func (e *encoder) encodeReference(address unsafe.Pointer, current *part) {
+	switch current.Kind {
+	case kindSlice:
+		e.encodeSlice(address, current)
+	case kindPointer:
+		if target := (reference{*(*unsafe.Pointer)(address), current.element}); !e.encodeExternal(target) {
+			e.encodePointer(target)
 		}
+	case kindMap:
+		e.encodeMap(reflect.NewAt(current.valueType, address).Elem(), current)
+	case kindInterface:
+		e.encodeInterface(reflect.NewAt(current.valueType, address).Elem())
 	default:
-		e.encodeReference(reflect.NewAt(current.valueType, address).Elem())
+		failf("a snapshot cannot hold a value of type %s", current.valueType)
 	}
 }
 
-func (e *encoder) encodeTarget(pointer reflect.Value) {
-	e.encodeValues(pointer.UnsafePointer(), pointer.Type().Elem(), 1)
-}
-
-func (e *encoder) encodeCopy(value reflect.Value) {
-	pointer := reflect.New(value.Type())
-	pointer.Elem().Set(value)
-	e.encodeTarget(pointer)
-}
-
-func (e *encoder) findExternal(value reflect.Value) (name string) {
-	if value.Kind() == reflect.Interface {
-		value = value.Elem()
+func (e *encoder) encodeSlice(address unsafe.Pointer, current *part) {
+	length := len(*(*[]struct{})(address))
+	if current.isImmutable && length >= MinAttachmentSize && e.Attachments != nil {
+		e.appendUint(tagAttachment)
+		e.appendUint(e.Attachments.Attach(*(*[]byte)(address)))
+		return
 	}
-	for _, externals := range e.externals {
-		if name == "" && value.Kind() == reflect.Pointer {
-			name = externals.names[getReference(value)]
-		}
+	if e.appendUint(uint64(length) + sliceHeaderOffset); length > 0 {
+		e.encodeValues(*(*unsafe.Pointer)(address), current.element, length)
 	}
-	return name
 }
 
-func (e *encoder) encodeReference(value reflect.Value) {
-	switch name := e.findExternal(value); {
-	case name != "":
-		e.appendUint(tagExternal)
-		e.appendString(name)
-	case value.Kind() == reflect.Pointer:
-		e.encodePointer(value)
-	case value.Kind() == reflect.Map:
-		e.appendUint(tagValue)
-		e.appendUint(uint64(value.Len()))
-		for key, element := range value.Seq2() {
-			e.encodeCopy(key)
-			e.encodeCopy(element)
-		}
+func (e *encoder) encodeMap(value reflect.Value, current *part) {
+	length := value.Len()
+	e.appendUint(tagValue)
+	if e.appendUint(uint64(length)); length == 0 {
+		return
+	}
+	keys, elements := reflect.MakeSlice(current.key.sliceType, length, length), reflect.MakeSlice(current.element.sliceType, length, length)
+	order := make([]uintptr, 0, length)
+	for entries := value.MapRange(); entries.Next(); order = append(order, uintptr(len(order))) {
+		keys.Index(len(order)).SetIterKey(entries)
+		elements.Index(len(order)).SetIterValue(entries)
+	}
+	firstKey, keySize := keys.UnsafePointer(), current.key.size
+	slices.SortFunc(order, func(a, b uintptr) int {
+		return current.key.compareValues(unsafe.Add(firstKey, a*keySize), unsafe.Add(firstKey, b*keySize))
+	})
+	for _, index := range order {
+		e.encodeValues(unsafe.Add(firstKey, index*keySize), current.key, 1)
+		e.encodeValues(unsafe.Add(elements.UnsafePointer(), index*current.element.size), current.element, 1)
+	}
+}
+
+func (e *encoder) encodeInterface(value reflect.Value) {
+	dynamic := value.Elem()
+	l := getLayout(dynamic.Type())
+	isPointer := dynamic.Kind() == reflect.Pointer
+	switch {
+	case isPointer && e.encodeExternal(reference{dynamic.UnsafePointer(), l.parts[0].element}):
 	case value.Type() == reflect.TypeFor[error]():
 		e.appendUint(tagError)
 		e.appendString(value.Interface().(error).Error())
-	case value.Kind() != reflect.Interface:
-		failf("a snapshot cannot hold a value of type %s", value.Type())
-	case registeredTypes[value.Elem().Type().String()] != value.Elem().Type():
-		failf("type %s is not registered for snapshots", value.Elem().Type())
+	case registeredTypes[l.valueType.String()] != l.valueType:
+		failf("type %s is not registered for snapshots", l.valueType)
 	default:
 		e.appendUint(tagValue)
-		e.appendString(value.Elem().Type().String())
-		e.encodeCopy(value.Elem())
+		e.appendString(l.valueType.String())
+		copied := reflect.New(l.valueType)
+		copied.Elem().Set(dynamic)
+		e.encodeValues(copied.UnsafePointer(), l, 1)
 	}
 }
 
-func (e *encoder) encodePointer(pointer reflect.Value) {
-	if index, isRepeated := e.pointers[getReference(pointer)]; isRepeated {
+func (e *encoder) encodeExternal(target reference) (isExternal bool) {
+	if !target.target.mayBeExternal.Load() {
+		return false
+	}
+	for _, externals := range e.Externals {
+		if name, found := externals.names[target]; found {
+			e.appendUint(tagExternal)
+			e.appendString(name)
+			return true
+		}
+	}
+	return false
+}
+
+func (e *encoder) encodePointer(pointer reference) {
+	if index, isRepeated := e.pointers[pointer]; isRepeated {
 		e.appendUint(tagRepeated)
 		e.appendUint(uint64(index))
 		return
 	}
-	e.pointers[getReference(pointer)] = len(e.pointers)
+	e.pointers[pointer] = len(e.pointers)
 	e.appendUint(tagValue)
-	if preparer, ok := pointer.Interface().(Preparer); ok {
-		requireNoError(preparer.PrepareSnapshot(func() { e.encodeTarget(pointer) }))
-	} else {
-		e.encodeTarget(pointer)
+	switch l := pointer.target; {
+	case l.isPreparer:
+		requireNoError(reflect.NewAt(l.valueType, pointer.address).Interface().(Preparer).PrepareSnapshot(func() { e.encodeValues(pointer.address, l, 1) }))
+	case l.isCompactor:
+		compact := reflect.NewAt(l.valueType, pointer.address).Interface().(Compactor).CompactSnapshot()
+		e.encodeValues(reflect.ValueOf(compact).UnsafePointer(), l, 1)
+	default:
+		e.encodeValues(pointer.address, l, 1)
 	}
 }

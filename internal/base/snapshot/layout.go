@@ -1,39 +1,40 @@
 package snapshot
 
 import (
+	"bytes"
+	"cmp"
 	"encoding"
 	"fmt"
 	"hash/fnv"
-	"io"
 	"reflect"
-	"runtime"
+	"strings"
 	"sync"
+	"sync/atomic"
+	"unsafe"
 )
 
 // layout is a type as a flat list of parts, so that most of a value is encoded
 // without reflection.
 type layout struct {
-	parts       []part
-	fingerprint uint64
+	valueType reflect.Type
+	sliceType reflect.Type
+	size      uintptr
+	// leaves has one part for each field. In parts, adjacent plain ones are merged.
+	leaves, parts []part
+	fingerprint   uint32
+	// isPlain is set if consecutive values can be copied at once.
+	isPlain                 bool
+	isPreparer, isCompactor bool
+	mayBeExternal           atomic.Bool
 }
 
-type partKind int
-
-const (
-	// partPlain is memory without pointers, which is copied as it is.
-	partPlain partKind = iota
-	partString
-	// partText is a type such as time.Time, whose fields are specific to a process.
-	partText
-	partSlice
-	// partReference is a pointer, map, interface, function or channel.
-	partReference
-)
-
 type part struct {
-	kind         partKind
-	offset, size uintptr
-	valueType    reflect.Type
+	Field
+	offset      uintptr
+	valueType   reflect.Type
+	isImmutable bool
+	// element is the layout of a pointer's target, or of the elements of a slice or map.
+	element, key *layout
 }
 
 type textCodec interface {
@@ -41,59 +42,123 @@ type textCodec interface {
 	encoding.TextUnmarshaler
 }
 
-var layouts sync.Map
+var (
+	layouts     sync.Map
+	layoutMutex sync.Mutex
+)
 
 func getLayout(valueType reflect.Type) *layout {
 	if cached, ok := layouts.Load(valueType); ok {
 		return cached.(*layout)
 	}
-	derived, hash := &layout{}, fnv.New32a()
-	fmt.Fprintln(hash, runtime.GOARCH)
-	derived.addParts(valueType, 0, hash)
-	derived.fingerprint = uint64(hash.Sum32())
-	layouts.Store(valueType, derived)
+	layoutMutex.Lock()
+	defer layoutMutex.Unlock()
+	builder := layoutBuilder{}
+	derived := builder.deriveLayout(valueType)
+	for builtType, built := range builder {
+		layouts.Store(builtType, built)
+	}
 	return derived
 }
 
-func (l *layout) addParts(valueType reflect.Type, offset uintptr, description io.Writer) {
-	added := part{kind: partReference, offset: offset, size: valueType.Size(), valueType: valueType}
-	fmt.Fprintln(description, valueType.Kind(), offset)
-	switch kind := valueType.Kind(); {
-	case kind <= reflect.Complex128:
-		added.kind = partPlain
-	case kind == reflect.String:
-		added.kind = partString
-	case kind == reflect.Slice:
-		added.kind = partSlice
-	case kind == reflect.Array:
+// layoutBuilder holds the layouts that are unfinished, or refer to unfinished ones.
+type layoutBuilder map[reflect.Type]*layout
+
+func (b layoutBuilder) deriveLayout(valueType reflect.Type) *layout {
+	if cached, ok := layouts.Load(valueType); ok {
+		return cached.(*layout)
+	}
+	if b[valueType] != nil {
+		return b[valueType]
+	}
+	pointerType := reflect.PointerTo(valueType)
+	l := &layout{
+		valueType: valueType, sliceType: reflect.SliceOf(valueType), size: valueType.Size(),
+		isPreparer: pointerType.Implements(reflect.TypeFor[Preparer]()), isCompactor: pointerType.Implements(reflect.TypeFor[Compactor]()),
+	}
+	b[valueType] = l
+	b.addLeaves(l, part{valueType: valueType})
+	hash := fnv.New32a()
+	for _, leaf := range l.leaves {
+		fmt.Fprintln(hash, leaf.Path, leaf.Kind, leaf.Size)
+		if last := len(l.parts) - 1; leaf.isPlain() && last >= 0 && l.parts[last].isPlain() && l.parts[last].offset+l.parts[last].Size == leaf.offset {
+			l.parts[last].Size += leaf.Size
+		} else {
+			l.parts = append(l.parts, leaf)
+		}
+	}
+	l.fingerprint, l.isPlain = hash.Sum32(), len(l.parts) == 1 && l.parts[0].isPlain() && l.parts[0].Size == l.size
+	return l
+}
+
+func (b layoutBuilder) addLeaves(l *layout, added part) {
+	valueType := added.valueType
+	switch added.Kind = getKind(valueType); added.Kind {
+	case kindStruct:
+		b.addFields(l, added)
+		return
+	case kindArray:
 		for index := range valueType.Len() {
-			l.addParts(valueType.Elem(), offset+uintptr(index)*valueType.Elem().Size(), description)
+			element := part{offset: added.offset + uintptr(index)*valueType.Elem().Size(), valueType: valueType.Elem()}
+			element.Path = fmt.Sprintf("%s[%d]", added.Path, index)
+			b.addLeaves(l, element)
 		}
 		return
+	case kindMap:
+		added.key, added.element = b.deriveLayout(valueType.Key()), b.deriveLayout(valueType.Elem())
+	case kindSlice, kindPointer:
+		added.element = b.deriveLayout(valueType.Elem())
+	}
+	if added.isPlain() {
+		added.Size = valueType.Size()
+	}
+	l.leaves = append(l.leaves, added)
+}
+
+func (b layoutBuilder) addFields(l *layout, outer part) {
+	for field := range outer.valueType.Fields() {
+		name, option, _ := strings.Cut(field.Tag.Get("snapshot"), ",")
+		if name == "-" || field.Type.PkgPath() == "sync" {
+			continue
+		}
+		added := part{offset: outer.offset + field.Offset, valueType: field.Type, isImmutable: option == "immutable"}
+		added.Path = strings.TrimPrefix(outer.Path+"."+cmp.Or(name, field.Name), ".")
+		b.addLeaves(l, added)
+	}
+}
+
+func getKind(valueType reflect.Type) Kind {
+	switch kind := valueType.Kind(); {
+	case kind >= reflect.Int && kind <= reflect.Int64:
+		return kindInt
+	case kind >= reflect.Uint && kind <= reflect.Uintptr:
+		return kindUint
+	case kind == reflect.Bool:
+		return kindBool
+	case kind <= reflect.Complex128:
+		return kindFloat
+	case kind == reflect.Array && valueType.Elem().Kind() == reflect.Uint8:
+		return kindBytes
 	case kind == reflect.Struct && reflect.PointerTo(valueType).Implements(reflect.TypeFor[textCodec]()):
-		added.kind = partText
-	case kind == reflect.Struct:
-		l.addFields(valueType, offset, description)
-		return
-	}
-	last := len(l.parts) - 1
-	if added.kind == partPlain && last >= 0 && l.parts[last].kind == partPlain && l.parts[last].offset+l.parts[last].size == offset {
-		l.parts[last].size += added.size
-	} else {
-		l.parts = append(l.parts, added)
+		return kindText
+	default:
+		return cmp.Or(map[reflect.Kind]Kind{
+			reflect.String: kindString, reflect.Slice: kindSlice, reflect.Pointer: kindPointer, reflect.Map: kindMap,
+			reflect.Interface: kindInterface, reflect.Struct: kindStruct, reflect.Array: kindArray,
+		}[kind], kindOpaque)
 	}
 }
 
-func (l *layout) addFields(structType reflect.Type, offset uintptr, description io.Writer) {
-	for field := range structType.Fields() {
-		if field.Tag.Get("snapshot") != "-" && field.Type.PkgPath() != "sync" {
-			fmt.Fprintln(description, field.Name, field.Type)
-			l.addParts(field.Type, offset+field.Offset, description)
+// compareValues orders map keys by their numbers and strings.
+func (l *layout) compareValues(a, b unsafe.Pointer) (order int) {
+	for index := 0; order == 0 && index < len(l.parts); index++ {
+		current := &l.parts[index]
+		left, right := unsafe.Add(a, current.offset), unsafe.Add(b, current.offset)
+		if current.Kind == kindString {
+			order = strings.Compare(*(*string)(left), *(*string)(right))
+		} else if current.isPlain() {
+			order = bytes.Compare(unsafe.Slice((*byte)(left), current.Size), unsafe.Slice((*byte)(right), current.Size))
 		}
 	}
-}
-
-// isPlain reports whether consecutive values of size can be copied at once.
-func (l *layout) isPlain(size uintptr) bool {
-	return len(l.parts) == 1 && l.parts[0].kind == partPlain && l.parts[0].size == size
+	return order
 }

@@ -8,8 +8,11 @@
 //   - Slices and maps are copied, so two fields must not share one for writing.
 //   - A pointer must not lead into another value of the graph.
 //
-// The encoding holds a fingerprint of each struct's fields. A build whose
-// structs or architecture differ refuses it.
+// The encoding has no field names. A build whose structs differ needs the writer's
+// Schema, and matches the fields by name: it ignores unknown ones, leaves missing ones
+// zero, and converts between integer types. `snapshot:"name"` keeps a renamed field's name.
+//
+// Equal graphs have equal encodings, so that a difference between two is short.
 package snapshot
 
 import (
@@ -34,6 +37,42 @@ type Restorer interface {
 	RestoreSnapshot() error
 }
 
+// Compactor is a pointer whose target is encoded as a smaller copy.
+type Compactor interface {
+	// CompactSnapshot returns a pointer of the receiver's type, which may be the receiver.
+	CompactSnapshot() any
+}
+
+// Attachments carries large byte slices outside the encoding. It applies to the
+// fields with the tag `snapshot:",immutable"`.
+type Attachments interface {
+	Attach(data []byte) (id uint64)
+	// FindAttachment returns nil for an unknown id.
+	FindAttachment(id uint64) []byte
+}
+
+// MinAttachmentSize is the length from which an immutable slice is an attachment.
+const MinAttachmentSize = 1 << 10
+
+// Codec holds what a graph refers to. The zero value refers to nothing.
+type Codec struct {
+	Externals []*Externals
+	// Attachments may be nil.
+	Attachments Attachments
+	// WriterSchema, if not nil, lets Decode read the encodings of another build.
+	WriterSchema Schema
+}
+
+// Encode is Codec.Append for a graph without attachments.
+func Encode(root any, externals ...*Externals) ([]byte, error) {
+	return Codec{Externals: externals}.Append(nil, root)
+}
+
+// Decode stores a result of Encode in the target of the pointer root.
+func Decode(encoded []byte, root any, externals ...*Externals) error {
+	return Codec{Externals: externals}.Decode(encoded, root)
+}
+
 var registeredTypes = map[string]reflect.Type{}
 
 // Register permits the dynamic types of values in interfaces. Call it from init.
@@ -52,12 +91,8 @@ type Externals struct {
 
 // reference has a type, since a struct and its first field share an address.
 type reference struct {
-	address   unsafe.Pointer
-	valueType reflect.Type
-}
-
-func getReference(value reflect.Value) reference {
-	return reference{value.UnsafePointer(), value.Type()}
+	address unsafe.Pointer
+	target  *layout
 }
 
 // Add adds a pointer. It ignores other values, which have no identity.
@@ -66,7 +101,9 @@ func (e *Externals) Add(name string, external any) {
 		e.names, e.values = map[reference]string{}, map[string]reflect.Value{}
 	}
 	if value := reflect.ValueOf(external); value.Kind() == reflect.Pointer {
-		e.names[getReference(value)], e.values[name] = name, value
+		target := getLayout(value.Type().Elem())
+		target.mayBeExternal.Store(true)
+		e.names[reference{value.UnsafePointer(), target}], e.values[name] = name, value
 	}
 }
 
@@ -78,6 +115,9 @@ const (
 	tagRepeated
 	tagError
 )
+
+// The header of a slice is tagNil, tagAttachment, or its length plus sliceHeaderOffset.
+const tagAttachment, sliceHeaderOffset = 1, 2
 
 // failure carries an error up the recursion, as in encoding/gob.
 type failure struct{ error }
