@@ -62,6 +62,13 @@ func (l *Leg) GetInputCount() int {
 	return int(l.sent.getNextSequence() - 1)
 }
 
+// GetReadInputCount returns the number of messages that the decoy is known to have read.
+func (l *Leg) GetReadInputCount() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return int(l.sent.readCount - 1)
+}
+
 // KeepOutputFrom makes the decoy keep its messages from index on, up to 1 MiB,
 // for an owner that resumes from a checkpoint. By default it keeps only the
 // unread ones.

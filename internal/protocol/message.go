@@ -115,7 +115,7 @@ type Message struct {
 	Kind    Kind
 	Flags   Flags
 	// Data has at most MaxDataSize bytes; adapters split longer frames.
-	Data []byte
+	Data []byte `snapshot:",immutable"`
 	// Command is the text that rules match. It is set on Submit inputs. On the
 	// refusal of a shell command it is a result of DescribeRefusal, or empty.
 	Command string

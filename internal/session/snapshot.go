@@ -1,5 +1,7 @@
 package session
 
+import "time"
+
 // A Machine is plain data apart from its Options, so package snapshot can move it
 // to another proxy between any two calls.
 
@@ -29,8 +31,28 @@ func (m *Machine) HandleTranscriptLoss() {
 // takeoverLegIDStep exceeds the legs that a lost proxy opened after its checkpoint.
 const takeoverLegIDStep = 1024
 
-// HandleTakeover keeps leg ids unique, since they name leases and slots on the decoys.
-func (m *Machine) HandleTakeover() { m.nextLegID += takeoverLegIDStep }
+// HandleTakeover reports a new caller, which has queued no input or output. It keeps leg ids unique, since they name
+// leases and slots on the decoys. Votes and holds start again, so that the time without a proxy decides none.
+func (m *Machine) HandleTakeover(now time.Duration) {
+	gap := max(now-m.now, 0)
+	m.now, m.nextLegID, m.undeliveredSize = m.now+gap, m.nextLegID+takeoverLegIDStep, 0
+	for _, l := range m.legs {
+		l.unsentSize = 0
+		l.replay.progressTime += gap
+		l.replay.entryTime += gap
+	}
+	for _, x := range m.exchanges {
+		if x.vote != nil {
+			m.beginVote(x)
+		}
+	}
+	if h := &m.handoff; h.phase.isHolding() {
+		h.holdDeadline, h.contest.startTime = m.now+h.holdDeadline-h.holdStart, m.now
+	}
+	if m.primary == nil {
+		m.failover.deadline += gap
+	}
+}
 
 // HandleMove reports that the machine has a new caller, which knows of no earlier request to its Visit.
 func (m *Machine) HandleMove() {

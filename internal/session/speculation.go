@@ -161,8 +161,6 @@ func (m *Machine) observeEmulation() {
 	}
 }
 
-// GetExecutedEnd returns the offset before which a full machine has run the inputs. It can rise without a record.
-func (m *Machine) GetExecutedEnd() int64 { return m.speculation.executedEnd }
 
 // getReplayFlags returns what full follower l is told about input, the entry at its offset.
 func (m *Machine) getReplayFlags(l *leg, input protocol.Message) (flags protocol.Flags) {

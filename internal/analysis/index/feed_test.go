@@ -108,7 +108,9 @@ func TestFeedOmitsNoFileAfterTheIndexIsRolledBack(t *testing.T) {
 func TestSessionWhoseStartHasExpiredIsFoundWithItsMail(t *testing.T) {
 	t.Parallel()
 	session := startMailSession(t)
-	session.Stream = session.writer.ResumeStream(record.GetFirstSessionID(time.Now().Add(-time.Hour)), netip.Addr{}, writer.Position{LastSequence: 9})
+	stream, _, err := session.writer.PrepareStream(record.GetFirstSessionID(time.Now().Add(-time.Hour)), netip.Addr{}, writer.Position{LastSequence: 9})
+	testenv.RequireNoError(t, err)
+	session.Stream = stream
 	session.sendCommand("BDAT 4")
 	session.sendMail("text")
 	x := openIndex(t, t.TempDir(), session.cluster.NewReader())

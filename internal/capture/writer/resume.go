@@ -6,32 +6,87 @@ import (
 	"decoysplice/internal/capture/record"
 )
 
+// maxRecentSize bounds the records that a Position carries.
+const maxRecentSize = 32 << 10
+
+// recentRecords has copies of a stream's latest small records, until they are durable.
+type recentRecords struct {
+	isEnabled bool
+	// encoded has the records after requiredSequence that are not durable.
+	encoded          []byte
+	requiredSequence uint64
+}
+
+func (r *recentRecords) addRecord(entry record.Record, suffix []byte, lane record.Lane) {
+	if r.isEnabled && lane == record.Interactive && len(r.encoded)+len(entry.Payload)+len(suffix) <= maxRecentSize {
+		r.encoded = record.Append(r.encoded, entry, suffix...)
+	} else {
+		r.encoded, r.requiredSequence = nil, entry.Sequence
+	}
+}
+
+// discardRecords changes no byte that a Position may share.
+func (r *recentRecords) discardRecords(isDurable func(sequence uint64) bool) {
+	for len(r.encoded) > 0 {
+		entry, rest, _ := record.Decode(r.encoded) // addRecord has encoded it.
+		if !isDurable(entry.Sequence) {
+			return
+		}
+		r.encoded = rest
+	}
+	r.encoded = nil
+}
+
+// KeepRecentRecords makes later positions carry the small records that are not durable.
+func (s *Stream) KeepRecentRecords() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.recent.isEnabled = true
+}
+
 // Position is where a stream continues on another Writer.
 type Position struct {
 	LastSequence uint64
 	Epoch        uint16
-	// IsDurable is set if all records up to LastSequence are.
-	IsDurable bool
-	IsClosed  bool
-	window    wireWindow
+	// RequiredSequence, unless it is 0, must be durable before the position is used.
+	RequiredSequence uint64
+	// records ends at LastSequence, and has all others that may not be durable.
+	records []byte
+	window  wireWindow
 }
 
 // GetPosition returns the position after the last record.
 func (s *Stream) GetPosition() Position {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	position := Position{LastSequence: s.lastSequence, Epoch: s.epoch, IsDurable: len(s.pending) == 0, IsClosed: s.source == nil, window: s.window}
+	position := Position{LastSequence: s.lastSequence, Epoch: s.epoch, records: s.recent.encoded, window: s.window}
+	if !s.isDurableLocked(s.recent.requiredSequence) {
+		position.RequiredSequence = s.recent.requiredSequence
+	}
 	// An input that began in these bytes is stored whole, and not as a reference.
 	position.window.data, position.window.buffer = nil, nil
 	return position
 }
 
-// ResumeStream continues the stream of a session from source. All records up to
-// position must be durable, and position.Epoch must exceed that of
-// the earlier writer.
-func (w *Writer) ResumeStream(id record.SessionID, source netip.Addr, position Position) *Stream {
-	stream := w.OpenStream(id)
-	stream.lastSequence, stream.window, stream.source = position.LastSequence, position.window, w.throttle.acquireSource(source)
-	stream.epoch = position.Epoch
-	return stream
+// PrepareStream returns the stream of a session from source that an earlier writer has left at position. It writes
+// nothing before resume is called, which must precede any append. position.Epoch must exceed that of the earlier writer.
+func (w *Writer) PrepareStream(id record.SessionID, source netip.Addr, position Position) (_ *Stream, resume func(), _ error) {
+	var entries []record.Record
+	for encoded := position.records; len(encoded) > 0; {
+		entry, rest, err := record.Decode(encoded)
+		if err != nil {
+			return nil, nil, err
+		}
+		entries, encoded = append(entries, entry), rest
+	}
+	s := w.OpenStream(id)
+	s.lastSequence, s.window, s.source = position.LastSequence-uint64(len(entries)), position.window, w.throttle.acquireSource(source)
+	s.epoch, s.recent.isEnabled = position.Epoch, true
+	return s, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		for _, entry := range entries {
+			s.appendAtLocked(entry.Time, entry.Type, entry.Payload, nil)
+		}
+	}, nil
 }

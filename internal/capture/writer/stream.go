@@ -44,6 +44,7 @@ type Stream struct {
 	// source is nil before a Connect event and after Close.
 	source *source
 	window wireWindow
+	recent recentRecords
 
 	unchargedOutputBytes int
 	outputResumeTime     time.Time
@@ -130,7 +131,10 @@ func (s *Stream) AppendEvent(details event.Event) uint64 {
 }
 
 func (s *Stream) appendLocked(recordType record.Type, payload, suffix []byte) {
-	now := time.Now()
+	s.appendAtLocked(time.Now(), recordType, payload, suffix)
+}
+
+func (s *Stream) appendAtLocked(now time.Time, recordType record.Type, payload, suffix []byte) {
 	size := record.HeaderSize + len(payload) + len(suffix)
 	s.lastSequence++
 	s.pendingBytes += size
@@ -144,6 +148,7 @@ func (s *Stream) appendLocked(recordType record.Type, payload, suffix []byte) {
 	}
 	entry := record.Record{Session: s.id, Sequence: s.lastSequence, Epoch: s.epoch, Time: now, Type: recordType, Payload: payload}
 	target := s.writer.lanes[s.selectLaneLocked(recordType, size, now)].appendRecord(s, entry, suffix)
+	s.recent.addRecord(entry, suffix, target.lane.id)
 	if index := s.findPendingLocked(target); index >= 0 {
 		s.pending[index].byteCount += size
 		return
@@ -289,6 +294,7 @@ func (s *Stream) completeBatch(durable *batch) {
 	index := s.findPendingLocked(durable)
 	s.pendingBytes -= s.pending[index].byteCount
 	s.pending = slices.Delete(s.pending, index, index+1)
+	s.recent.discardRecords(s.isDurableLocked)
 	s.dispatchLocked()
 }
 

@@ -20,7 +20,7 @@ import (
 type Log interface {
 	// AppendWire appends a copy of data, which may be empty, without blocking.
 	// It calls handleDurable when data and all earlier bytes are durable. Those
-	// calls run one at a time, in order.
+	// calls run one at a time, in order. After Conn.Abandon, it may omit earlier ones.
 	AppendWire(data []byte, handleDurable func())
 	// StartFlush reports, without blocking, that a segment waits for the appended
 	// bytes. Until then the log may delay them.
@@ -34,6 +34,10 @@ type Log interface {
 	WaitCapacity() error
 	// WaitDurable blocks until all appended bytes are durable.
 	WaitDurable() error
+	// ResumeReader precedes each attempt of Read to take bytes, and may block.
+	// ParkReader follows one that has taken none, before Read waits.
+	ResumeReader()
+	ParkReader()
 }
 
 // Conn is a gated connection. It appends each received byte to its Log exactly
@@ -53,10 +57,11 @@ type Conn struct {
 	loggedOffset  atomic.Uint32
 	resetsOnClose atomic.Bool
 	isDetached    atomic.Bool
-	// wasEmpty is set if the last read found no data. Changing it takes both the
-	// socket's read lock and the mutex.
+	// wasEmpty is set if the last read found no data. The socket's read lock guards it.
 	wasEmpty bool
 	delayed  delayedInput
+	// repairMutex keeps reads from failing in repair mode. No lock is taken under it.
+	repairMutex sync.Mutex
 
 	// mutex makes taking bytes from the socket and logging them one step.
 	mutex sync.Mutex
@@ -64,15 +69,13 @@ type Conn struct {
 	readCount, loggedCount uint64
 	// isComplete is set when the log has all bytes that can ever be acknowledged.
 	isComplete bool
-	// isClosing is set when Close begins, and isClosed after its wait for revokeCopy.
-	isClosing, isClosed bool
-	// revokeCopy is that of the latest CopyState. acknowledgeFIN is set if the ACK of the
-	// peer's FIN had to wait for it. Each runs once.
-	revokeCopy, acknowledgeFIN func()
+	isClosed   bool
 	// isSilenced is set while a close would send nothing and leave no socket.
 	// isAbandoned makes that final.
 	isSilenced, isAbandoned bool
-	freeze                  freezeState
+	// first is the state before the first byte of each direction.
+	first  rawtcp.State
+	unread unreadInput
 }
 
 // Attach gates socket, which must not have been read or written. Until then,
@@ -92,7 +95,8 @@ func (g *Gate) Attach(socket *net.TCPConn, log Log) (*Conn, error) {
 func (c *Conn) registerFlow() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	err := c.gate.registerSocket(c.flow)
+	var err error
+	c.first, err = c.gate.registerSocket(c.flow)
 	if err == nil && len(c.flow.earlySegments) > 0 {
 		for _, segment := range c.flow.earlySegments {
 			c.appendSegmentLocked(segment)
@@ -117,7 +121,11 @@ func (g *Gate) newConn(socket *net.TCPConn, log Log) (*Conn, error) {
 func (g *Gate) Reject(socket *net.TCPConn) {
 	defer socket.Close()
 	raw, err := socket.SyscallConn()
-	if f := (&flow{tuple: rawtcp.GetTuple(socket), socket: raw}); err == nil && g.registerSocket(f) == nil {
+	f := &flow{tuple: rawtcp.GetTuple(socket), socket: raw}
+	if err == nil {
+		_, err = g.registerSocket(f)
+	}
+	if err == nil {
 		if len(f.earlySegments) > 0 {
 			_ = socket.SetLinger(0) // A reset has no SACK block. The call fails only for a closed socket.
 		}
@@ -126,17 +134,16 @@ func (g *Gate) Reject(socket *net.TCPConn) {
 	}
 }
 
-func (g *Gate) registerSocket(f *flow) error {
-	return rawtcp.Control(f.socket, func(fd int) error {
-		parameters, err := rawtcp.GetParameters(fd)
+func (g *Gate) registerSocket(f *flow) (first rawtcp.State, _ error) {
+	err := rawtcp.Control(f.socket, func(fd int) (err error) {
+		first, err = rawtcp.ReadFirstState(fd, f.tuple)
 		if err = errors.Join(err, inlineUrgentData(fd)); err != nil {
 			return err
 		}
-		if f.firstSendSequence, f.firstReceiveSequence, err = rawtcp.GetFirstSequences(fd); err != nil {
-			return err
-		}
-		return g.addFlow(f, parameters)
+		f.firstSendSequence, f.firstReceiveSequence = first.SendSequence, first.ReceiveSequence
+		return g.addFlow(f, first.Parameters)
 	})
+	return first, err
 }
 
 // inlineUrgentData keeps an urgent byte from taking a sequence number without being read.
@@ -196,25 +203,30 @@ func (c *Conn) readAvailable(fd int, buffer []byte) (int, error) {
 	if c.wasEmpty {
 		c.gate.rounds.admitRead()
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.waitUntilThawedLocked()
-	if c.isDetached.Load() || c.isClosing {
-		return 0, net.ErrClosed
+	c.log.ResumeReader()
+	length, err := c.readSocket(fd, buffer)
+	if c.wasEmpty = length == 0; errors.Is(err, unix.EAGAIN) {
+		c.log.ParkReader()
 	}
-	if len(c.freeze.unread) > 0 {
-		return c.takeUnreadLocked(buffer), nil
-	}
-	length, err := c.readSocketLocked(fd, buffer)
-	c.wasEmpty = length == 0
 	return length, err
 }
 
-func (c *Conn) readSocketLocked(fd int, buffer []byte) (int, error) {
+func (c *Conn) readSocket(fd int, buffer []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isDetached.Load() || c.isClosed {
+		return 0, net.ErrClosed
+	}
+	if c.unread.restoredSize > 0 {
+		return c.unread.takeRestored(buffer), nil
+	}
+	c.repairMutex.Lock()
 	length, err := netio.Read(fd, buffer)
+	c.repairMutex.Unlock()
 	if err != nil {
 		return 0, err
 	}
+	c.unread.discardBytes(min(length, int(c.loggedCount-c.readCount)))
 	c.readCount += uint64(length)
 	if c.readCount > c.loggedCount {
 		c.appendLocked(buffer[length-int(c.readCount-c.loggedCount):length], false)
@@ -226,7 +238,7 @@ func (c *Conn) readSocketLocked(fd int, buffer []byte) (int, error) {
 
 // appendLocked logs data, and advances the watermark once it is durable.
 func (c *Conn) appendLocked(data []byte, isLast bool) {
-	if c.isComplete {
+	if c.isComplete || c.isAbandoned {
 		return
 	}
 	c.loggedCount, c.isComplete = c.loggedCount+uint64(len(data)), isLast
@@ -234,58 +246,30 @@ func (c *Conn) appendLocked(data []byte, isLast bool) {
 	if c.loggedOffset.Store(uint32(byteCount)); isLast {
 		c.loggedOffset.Add(1)
 	}
-	if isLast && c.needsRevocationLocked() {
-		c.log.AppendWire(data, c.deferFINAcknowledgementLocked(byteCount))
-	} else {
-		c.log.AppendWire(data, func() { c.flow.advanceWatermark(byteCount, isLast) })
-	}
+	c.log.AppendWire(data, func() { c.flow.advanceWatermark(byteCount, isLast) })
 	if c.flow.hasHeld.Load() {
 		c.log.StartFlush()
 	}
 }
 
-// deferFINAcknowledgementLocked returns the handleDurable for a stream of byteCount bytes. The peer
-// does not repeat an acknowledged FIN, so a connection restored from a copy would never receive it.
-func (c *Conn) deferFINAcknowledgementLocked(byteCount uint64) (handleDurable func()) {
-	revokeCopy, acknowledgeFIN := c.revokeCopy, sync.OnceFunc(func() { c.flow.advanceWatermark(byteCount, true) })
-	c.acknowledgeFIN = acknowledgeFIN
-	return func() {
-		c.flow.advanceWatermark(byteCount, false)
-		go func() {
-			revokeCopy()
-			acknowledgeFIN()
-		}()
-	}
-}
+// ExpectWrite makes the ACKs that become due wait for the next WriteExpected, so that they
+// travel with its data instead of in segments of their own.
+func (c *Conn) ExpectWrite() { c.flow.pendingReplyCount.Add(1) }
 
-func (c *Conn) isOwnerLocked() bool { return c.freeze.saved == nil && !c.isAbandoned }
-
-func (c *Conn) needsRevocationLocked() bool {
-	return c.revokeCopy != nil && c.isOwnerLocked() && !c.isClosed && !c.isDetached.Load()
-}
-
-// WriteAfter writes data if waitDurable succeeds. An ACK that becomes due meanwhile
-// travels with data instead of in a segment of its own.
-func (c *Conn) WriteAfter(waitDurable func() error, data []byte) (length int, err error) {
-	c.flow.pendingReplyCount.Add(1)
-	if err = waitDurable(); err == nil {
-		// An ACK that is being released must not be overtaken by data.
-		c.flow.mutex.Lock()
-		length = c.TryWrite(data)
-		c.flow.mutex.Unlock()
-	}
+// WriteExpected follows each ExpectWrite. data may be empty.
+func (c *Conn) WriteExpected(data []byte) error {
+	// An ACK that is being released must not be overtaken by data.
+	c.flow.mutex.Lock()
+	length := c.TryWrite(data)
+	c.flow.mutex.Unlock()
 	if c.flow.pendingReplyCount.Add(-1); c.flow.hasHeld.Load() {
 		c.flow.releaseSegments()
 	}
-	if err != nil || length == len(data) {
-		return length, err
+	if length == len(data) {
+		return nil
 	}
-	restLength, err := c.Write(data[length:])
-	if err != nil {
-		length += restLength
-		restLength, err = c.bufferUnwritten(data[length:], err)
-	}
-	return length + restLength, err
+	_, err := c.Write(data[length:])
+	return err
 }
 
 // SetLinger is that of net.TCPConn.
@@ -294,36 +278,20 @@ func (c *Conn) SetLinger(seconds int) error {
 	return c.socket.SetLinger(seconds)
 }
 
-// Close revokes the results of CopyState, logs the unread bytes and closes the socket.
+// Close logs the unread bytes and closes the socket. Unless Abandon precedes it,
+// no result of CopyState may be restored afterwards.
 func (c *Conn) Close() error {
 	c.mutex.Lock()
-	c.isClosing = true
-	if revokeCopy := c.revokeCopy; c.needsRevocationLocked() {
-		c.mutex.Unlock()
-		revokeCopy()
-		c.mutex.Lock()
-	}
 	if c.isClosed { // Only the first call knows when the socket has sent its last segment.
 		c.mutex.Unlock()
 		return net.ErrClosed
 	}
-	c.isClosed = true
-	c.wakeReaderLocked()
-	isOwner := c.isOwnerLocked()
-	if isOwner {
-		c.flow.state.dropSegments(0)
-	} else {
+	c.permitCloseLocked()
+	if c.isClosed = true; c.isAbandoned {
 		// Only the close is silent. If the next owner is lost, this kernel may have to reset the peer.
 		defer c.flow.state.dropSegments(0)
-	}
-	if isOwner && c.isSilenced && !c.resetsOnClose.Load() {
-		_ = c.socket.SetLinger(-1) // It fails only for a closed socket.
-	}
-	if isOwner && !c.isDetached.Load() {
+	} else if !c.isDetached.Load() {
 		_ = rawtcp.Control(c.raw, c.completeLogLocked) // A failed socket acknowledges nothing more.
-	}
-	if c.acknowledgeFIN != nil { // The watermark must be final before retireFlow.
-		c.log.AppendWire(nil, c.acknowledgeFIN)
 	}
 	c.log.AppendWire(nil, func() { c.gate.retireFlow(c.flow) })
 	c.mutex.Unlock()

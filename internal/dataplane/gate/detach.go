@@ -18,6 +18,7 @@ var (
 // Detach passes the socket to takeOver if exactly consumedCount bytes have been
 // received. Read and Close wait meanwhile. If takeOver succeeds, the caller
 // intercepts all further input and reports it with AppendDetached; ACKs stay gated.
+// No result of CopyState may be restored afterwards.
 func (c *Conn) Detach(consumedCount uint64, takeOver func(*net.TCPConn) error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -28,7 +29,7 @@ func (c *Conn) Detach(consumedCount uint64, takeOver func(*net.TCPConn) error) e
 		return err
 	}
 	c.isDetached.Store(true)
-	c.flow.state.dropSegments(0)      // No other gate can continue the connection, so its FIN or RST must pass.
+	c.permitCloseLocked()
 	_ = c.SetReadDeadline(time.Now()) // It wakes Read, and fails only after Close.
 	return nil
 }

@@ -22,6 +22,8 @@ type flow struct {
 	socket                                  syscall.RawConn
 	// conn is nil for a rejected or closed connection. The gate's mutex guards it.
 	conn *Conn
+	// isRestored holds all segments until the first advanceWatermark.
+	isRestored bool
 	// earlySegments arrived out of order before the accept.
 	earlySegments []rawtcp.Segment
 	// dataWatermark follows the last durable byte. watermark also covers the
@@ -29,7 +31,7 @@ type flow struct {
 	dataWatermark, watermark atomic.Uint32
 	// hasHeld lets advanceWatermark skip the mutex, which is held while sending.
 	hasHeld atomic.Bool
-	// pendingReplyCount counts the callers of Conn.WriteAfter that will release segments.
+	// pendingReplyCount counts the callers of Conn.ExpectWrite that will release segments.
 	pendingReplyCount atomic.Int32
 	isReleaseQueued   atomic.Bool
 
@@ -39,6 +41,8 @@ type flow struct {
 	// notifyHeld receives each ACK that has to wait. It is nil once the
 	// watermark is final.
 	notifyHeld func(ack uint32)
+	// notifyReleased, if not nil, is called once, with the next segment that is released.
+	notifyReleased func(header rawtcp.Segment)
 }
 
 // advanceWatermark reports that byteCount bytes are durable, and whether they
@@ -101,6 +105,10 @@ func (f *flow) releaseLocked() {
 		} else {
 			f.state.releaseSegment(held)
 		}
+	}
+	if notify := f.notifyReleased; count > 0 && notify != nil {
+		f.notifyReleased = nil
+		notify(f.held[count-1].Segment)
 	}
 	if f.held = slices.Delete(f.held, 0, count); len(f.held) == 0 {
 		f.held = nil

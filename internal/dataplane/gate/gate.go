@@ -70,7 +70,7 @@ type Gate struct {
 	mode     config.GateMode
 	device   string
 	table    *nftrule.Table
-	resets   *rawtcp.Sender
+	sender   *rawtcp.Sender
 	releases releaseQueue
 	rounds   *roundLimiter
 	input    *rawtcp.Queue
@@ -124,11 +124,11 @@ func Open(mode config.GateMode, route rawtcp.Route) (*Gate, error) {
 	if g.table, err = nftrule.OpenTable(tableName); err != nil {
 		return nil, errors.Join(err, g.filter.Close(), g.rounds.Close())
 	}
-	if g.resets, err = rawtcp.OpenSender(route); err != nil {
+	if g.sender, err = rawtcp.OpenSender(route); err != nil {
 		return nil, errors.Join(err, g.filter.Close(), g.rounds.Close(), g.table.Close())
 	}
 	if g.input, err = rawtcp.OpenQueue(inputQueueNumber, math.MaxUint16, g.handleInput); err != nil {
-		return nil, errors.Join(err, g.filter.Close(), g.rounds.Close(), g.table.Close(), g.resets.Close())
+		return nil, errors.Join(err, g.filter.Close(), g.rounds.Close(), g.table.Close(), g.sender.Close())
 	}
 	if err := g.selectFilter(); err != nil {
 		return nil, errors.Join(fmt.Errorf("install the %s ACK gate on %s: %w", g.mode, route.Device, err), g.Close())
@@ -141,7 +141,7 @@ func (g *Gate) GetMode() config.GateMode { return g.mode }
 
 // Close leaves the filter installed, and no watermark advances again.
 func (g *Gate) Close() error {
-	return errors.Join(g.input.Close(), g.filter.Close(), g.rounds.Close(), g.table.Close(), g.resets.Close())
+	return errors.Join(g.input.Close(), g.filter.Close(), g.rounds.Close(), g.table.Close(), g.sender.Close())
 }
 
 func (g *Gate) handleSegment(held heldSegment) {
@@ -168,7 +168,7 @@ func (g *Gate) routeSegment(held heldSegment) *flow {
 	case held.GetEnd() != held.Sequence:
 		// A socket that is not accepted sends no data or FIN, so an earlier process
 		// has left this one. Its peer would wait for ever. It retransmits if the reset is lost.
-		_ = g.resets.Send(rawtcp.Segment{Tuple: held.Tuple, Network: held.Network, Sequence: held.Sequence, Flags: rawtcp.RST})
+		_ = g.sender.Send(rawtcp.Segment{Tuple: held.Tuple, Network: held.Network, Sequence: held.Sequence, Flags: rawtcp.RST})
 		g.filter.discardSegment(held)
 		return nil
 	default:
@@ -211,8 +211,9 @@ func (g *Gate) addFlow(f *flow, parameters rawtcp.Parameters) (err error) {
 	f.dataWatermark.Store(f.firstReceiveSequence)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	f.earlySegments = slices.DeleteFunc(g.earlyInput.takeSegments(f.tuple), func(segment rawtcp.Segment) bool { return !f.isOutOfOrder(segment) })
-	if len(f.earlySegments) > 0 {
+	// Those of a restored flow did not reach its socket.
+	f.earlySegments = slices.DeleteFunc(g.earlyInput.takeSegments(f.tuple), func(segment rawtcp.Segment) bool { return f.isRestored || !f.isOutOfOrder(segment) })
+	if len(f.earlySegments) > 0 || f.isRestored {
 		f.watermark.Store(f.firstReceiveSequence - 1)
 	}
 	if f.state, err = g.filter.addFlow(f, parameters); err != nil {

@@ -125,7 +125,7 @@ func (c *Conn) storeSegments(batch []inputSegment) bool {
 		return false
 	}
 	c.mutex.Lock()
-	isOwner := !c.isClosed && !c.isAbandoned && !c.freeze.isIsolated && c.freeze.saved == nil
+	isOwner := !c.isClosed && !c.isAbandoned
 	if isOwner {
 		for _, input := range batch {
 			c.appendSegmentLocked(input.Segment)

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -54,7 +55,7 @@ func (c *Conn) logUnreadLocked(fd int) error {
 	if err != nil {
 		return err
 	}
-	for end := c.readCount + uint64(unreadCount); c.loggedCount < end && !c.isComplete; {
+	for end := c.readCount + uint64(unreadCount); c.loggedCount < end && !c.isComplete && !c.isAbandoned; {
 		if err := c.logNextChunkLocked(fd); err != nil {
 			return err
 		}
@@ -73,8 +74,11 @@ func (c *Conn) logNextChunkLocked(fd int) error {
 	if unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, skipCount) == nil {
 		skipCount = 0
 	}
+	c.repairMutex.Lock()
 	data, err := peekAfter(fd, skipCount, buffer[:])
+	c.repairMutex.Unlock()
 	if err == nil {
+		c.unread.chunks = append(c.unread.chunks, Chunk{slices.Clone(data)})
 		c.appendLocked(data, false)
 	}
 	return err

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
-	"sync"
 	"syscall"
 	"time"
 	"unsafe"
@@ -17,20 +15,22 @@ import (
 // The values of TCP_REPAIR_QUEUE.
 const noQueue, receiveQueue, sendQueue = 0, 1, 2
 
-// State is an established connection whose received bytes have all been read.
+// State is what a socket needs, besides its data, to continue an established connection.
 type State struct {
 	Tuple      Tuple
 	Parameters Parameters
 	// PeerMSS is the limit that the peer announced.
 	PeerMSS int
-	// SendSequence is that of the first byte of Unacknowledged, which Unsent follows.
+	// SendSequence is that of the first byte that the peer may lack. The peer
+	// must retransmit what follows ReceiveSequence.
 	SendSequence, ReceiveSequence uint32
-	Unacknowledged, Unsent        []byte
 	// Timestamp is the value of the timestamp option at Time.
 	Timestamp uint32
 	Time      time.Time
-	window    repairWindow
 }
+
+// restoredWindowSize is either side's window until the first segment of each corrects it.
+const restoredWindowSize = 64<<10 - 1
 
 // repairWindow is struct tcp_repair_window.
 type repairWindow struct {
@@ -65,74 +65,11 @@ func (s *repairSocket) getSequence(queue int) uint32 {
 	return s.getOption(unix.TCP_QUEUE_SEQ)
 }
 
-// DropInput makes the socket fd ignore all segments, as if they were lost.
-func DropInput(fd int) error {
-	dropAll := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}
-	return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &dropAll})
-}
-
-// AcceptInput undoes DropInput.
-func AcceptInput(fd int) error {
-	return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
-}
-
-// SaveState follows DropInput. It leaves the socket fd in repair mode, in which
-// it sends no new data, and no FIN when it is closed. The peer must
-// retransmit what follows receiveSequence.
-func SaveState(fd int, tuple Tuple, receiveSequence uint32) (State, error) {
-	return readState(fd, tuple, receiveSequence, true)
-}
-
-// CopyState is SaveState for a socket that continues. It needs no DropInput, and
-// fails if the socket has unsent data.
-func CopyState(fd int, tuple Tuple, receiveSequence uint32) (State, error) {
-	unsentSize, err := unix.IoctlGetUint32(fd, unix.SIOCOUTQNSD)
-	if unsentSize > 0 || err != nil {
-		return State{}, errors.Join(errors.New("the socket has unsent data"), err)
-	}
-	state, err := readState(fd, tuple, receiveSequence, false)
-	return state, errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_OFF_NO_WP))
-}
-
-var peekBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-func readState(fd int, tuple Tuple, receiveSequence uint32, stopsSending bool) (State, error) {
+// ReadClock sets Timestamp and Time from the socket fd.
+func (state *State) ReadClock(fd int) error {
 	s := repairSocket{fd: fd}
-	s.setOption(unix.TCP_REPAIR, unix.TCP_REPAIR_ON)
-	state := State{Tuple: tuple, ReceiveSequence: receiveSequence, PeerMSS: int(s.getOption(unix.TCP_MAXSEG)), Timestamp: s.getOption(unix.TCP_TIMESTAMP), Time: time.Now()}
-	windowSize := uint32(unsafe.Sizeof(state.window))
-	_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.SOL_TCP, unix.TCP_REPAIR_WINDOW, uintptr(unsafe.Pointer(&state.window)), uintptr(unsafe.Pointer(&windowSize)), 0)
-	if errno != 0 {
-		s.addError(unix.TCP_REPAIR_WINDOW, errno)
-	}
-	// A send window of zero keeps the pacing timer from sending what counts as unsent.
-	if stopsSending {
-		closedWindow := state.window
-		closedWindow.sendSize = 0
-		s.setWindow(closedWindow)
-	}
-	unsentSize, unsentErr := unix.IoctlGetUint32(fd, unix.SIOCOUTQNSD)
-	queuedSize, queuedErr := unix.IoctlGetUint32(fd, unix.SIOCOUTQ)
-	state.SendSequence = s.getSequence(sendQueue) - queuedSize
-	queued := make([]byte, queuedSize)
-	if queuedSize > 0 {
-		// The first buffer may start with acknowledged bytes.
-		const maxBufferSize = 512 << 10
-		pooled := peekBuffers.Get().(*[]byte)
-		defer peekBuffers.Put(pooled)
-		*pooled = slices.Grow(*pooled, len(queued)+maxBufferSize)
-		buffer := (*pooled)[:cap(*pooled)]
-		length, _, err := unix.Recvfrom(fd, buffer, unix.MSG_PEEK|unix.MSG_DONTWAIT)
-		if err != nil || length < len(queued) {
-			return State{}, errors.Join(fmt.Errorf("read %d bytes of the send queue, expected %d", length, len(queued)), err)
-		}
-		copy(queued, buffer[length-len(queued):])
-	}
-	s.setOption(unix.TCP_REPAIR_QUEUE, noQueue)
-	state.Unacknowledged, state.Unsent = queued[:queuedSize-unsentSize], queued[queuedSize-unsentSize:]
-	var err error
-	state.Parameters, err = GetParameters(fd)
-	return state, errors.Join(s.err, unsentErr, queuedErr, err)
+	state.Timestamp, state.Time = s.getOption(unix.TCP_TIMESTAMP), time.Now()
+	return s.err
 }
 
 func (s *repairSocket) setWindow(window repairWindow) {
@@ -140,8 +77,8 @@ func (s *repairSocket) setWindow(window repairWindow) {
 	s.addError(unix.TCP_REPAIR_WINDOW, unix.SetsockoptString(s.fd, unix.SOL_TCP, unix.TCP_REPAIR_WINDOW, encoded))
 }
 
-// RestoreSocket returns a socket in repair mode that has all of state but Unsent.
-func (state *State) RestoreSocket(route Route, keepAlive net.KeepAliveConfig) (*net.TCPConn, error) {
+// RestoreSocket returns a socket that counts sent as sent and not acknowledged. It has sent no segment.
+func (state *State) RestoreSocket(route Route, keepAlive net.KeepAliveConfig, sent []byte) (*net.TCPConn, error) {
 	dialer := net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(state.Tuple.Source), KeepAliveConfig: keepAlive}
 	dialer.Control = func(_, _ string, raw syscall.RawConn) error {
 		return Control(raw, func(fd int) error {
@@ -161,13 +98,13 @@ func (state *State) RestoreSocket(route Route, keepAlive net.KeepAliveConfig) (*
 	}
 	socket := conn.(*net.TCPConn)
 	raw, _ := socket.SyscallConn() // It fails only for a nil socket.
-	if err := Control(raw, state.restoreEstablished); err != nil {
+	if err := Control(raw, func(fd int) error { return state.restoreEstablished(fd, sent) }); err != nil {
 		return nil, errors.Join(fmt.Errorf("restore the connection from %s: %w", state.Tuple.Destination, err), socket.Close())
 	}
 	return socket, nil
 }
 
-func (state *State) restoreEstablished(fd int) error {
+func (state *State) restoreEstablished(fd int, sent []byte) error {
 	s, parameters := repairSocket{fd: fd}, state.Parameters
 	options := []unix.TCPRepairOpt{
 		{Code: unix.TCPOPT_MAXSEG, Val: uint32(state.PeerMSS)},
@@ -183,35 +120,44 @@ func (state *State) restoreEstablished(fd int) error {
 	// The lowest bit is not part of the value: it would select microseconds.
 	elapsed := uint32(max(time.Since(state.Time).Milliseconds(), 0))
 	s.setOption(unix.TCP_TIMESTAMP, int((state.Timestamp+elapsed+3)&^1))
-	if IsAfter(state.window.receiveUpdateSequence, state.ReceiveSequence) {
-		state.window.receiveUpdateSequence = state.ReceiveSequence
+	window := repairWindow{
+		sendUpdateSequence: state.ReceiveSequence - 1, maxSendSize: restoredWindowSize,
+		receiveSize: restoredWindowSize, receiveUpdateSequence: state.ReceiveSequence,
 	}
-	s.setWindow(state.window)
-	if len(state.Unacknowledged) == 0 {
-		return s.err
+	if len(sent) > 0 {
+		s.setWindow(window)
+		s.restoreSendQueue(sent)
 	}
-	// The second call lifts the limit of the first, and is not permitted in a user
-	// namespace. The write shows whether the size suffices. The third restores autotuning.
-	const minBufferSize = 64 << 10
-	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, 2*len(state.Unacknowledged)+minBufferSize)
-	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, 2*len(state.Unacknowledged)+minBufferSize)
-	s.addError(unix.SO_BUF_LOCK, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0))
-	s.setOption(unix.TCP_REPAIR_QUEUE, sendQueue)
-	length, err := unix.Write(fd, state.Unacknowledged)
-	if length != len(state.Unacknowledged) {
-		return errors.Join(fmt.Errorf("queued %d unacknowledged bytes, expected %d", length, len(state.Unacknowledged)), err)
-	}
+	window.sendSize = restoredWindowSize
+	s.setWindow(window)
 	s.setOption(unix.TCP_REPAIR_QUEUE, noQueue)
+	s.setOption(unix.TCP_REPAIR, unix.TCP_REPAIR_OFF_NO_WP)
 	return s.err
 }
 
-// EndRepair starts the socket fd, with a window probe that makes the peer report
-// what it has received. state is the result of SaveState, or zero after RestoreSocket.
-func (state *State) EndRepair(fd int) error {
-	s := repairSocket{fd: fd}
-	if state.window != (repairWindow{}) {
-		s.setWindow(state.window)
+// restoreSendQueue needs a send window of zero. Data that is written in repair mode counts as retransmitted, so its
+// ACK would be timed by the timestamp that it echoes. A session's idle minutes would then be its round-trip time.
+func (s *repairSocket) restoreSendQueue(sent []byte) {
+	// The second call lifts the limit of the first, and is not permitted in a user
+	// namespace. The write shows whether the size suffices. The third restores autotuning.
+	const minBufferSize = 64 << 10
+	_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_SNDBUF, 2*len(sent)+minBufferSize)
+	_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, 2*len(sent)+minBufferSize)
+	s.addError(unix.SO_BUF_LOCK, unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0))
+	s.setOption(unix.TCP_REPAIR, unix.TCP_REPAIR_OFF_NO_WP)
+	length, writeErr := unix.Write(s.fd, sent)
+	s.setOption(unix.TCP_REPAIR, unix.TCP_REPAIR_ON)
+	s.setOption(unix.TCP_REPAIR_QUEUE, sendQueue)
+	s.setOption(unix.TCP_NODELAY, 1) // It pushes the queue, which in repair mode sends nothing.
+	if unsentSize, err := unix.IoctlGetUint32(s.fd, unix.SIOCOUTQNSD); length != len(sent) || unsentSize > 0 {
+		s.err = errors.Join(s.err, fmt.Errorf("queued %d bytes of which %d are unsent, expected %d and 0", length, unsentSize, len(sent)), writeErr, err)
 	}
+}
+
+// SendWindowProbe makes the peer of the socket fd report what it has received. No read or write may be running.
+func SendWindowProbe(fd int) error {
+	s := repairSocket{fd: fd}
+	s.setOption(unix.TCP_REPAIR, unix.TCP_REPAIR_ON)
 	s.setOption(unix.TCP_REPAIR, unix.TCP_REPAIR_OFF)
 	return s.err
 }

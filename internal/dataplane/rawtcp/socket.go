@@ -56,20 +56,21 @@ func GetParameters(fd int) (Parameters, error) {
 	}, nil
 }
 
-// GetFirstSequences returns the sequence numbers of the first byte that has not been
-// written to fd, and of the first that tcpi_bytes_received counts. It needs CAP_NET_ADMIN.
-func GetFirstSequences(fd int) (send, receive uint32, err error) {
-	s := repairSocket{fd: fd}
+// ReadFirstState returns the state of fd without its clock. The sequence numbers are those of the first byte
+// that has not been written, and of the first that tcpi_bytes_received counts. It needs CAP_NET_ADMIN.
+func ReadFirstState(fd int, tuple Tuple) (State, error) {
+	parameters, err := GetParameters(fd)
+	s := repairSocket{fd: fd, err: err}
 	s.setOption(unix.TCP_REPAIR, unix.TCP_REPAIR_ON)
-	send = s.getSequence(sendQueue)
+	state := State{Tuple: tuple, Parameters: parameters, PeerMSS: int(s.getOption(unix.TCP_MAXSEG)), SendSequence: s.getSequence(sendQueue)}
 	// The sequence number belongs to a count that is equal before and after it.
 	// The receive window bounds the number of attempts.
 	for receivedCount, isStable := uint64(0), false; !isStable && s.err == nil; {
-		receive = s.getSequence(receiveQueue) - uint32(receivedCount)
+		state.ReceiveSequence = s.getSequence(receiveQueue) - uint32(receivedCount)
 		info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
 		s.addError(unix.TCP_INFO, err)
 		receivedCount, isStable = info.Bytes_received, info.Bytes_received == receivedCount
 	}
 	s.setOption(unix.TCP_REPAIR, unix.TCP_REPAIR_OFF_NO_WP)
-	return send, receive, s.err
+	return state, s.err
 }

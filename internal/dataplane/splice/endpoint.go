@@ -112,13 +112,13 @@ func (e *endpoint) cancelDiversion(mark int) error {
 // A segment that passed the input chain before divertPackets can reach the socket
 // at any later time. It counts as lost: its ACK is dropped, so the peer retransmits it.
 func (e *endpoint) freezeSocket() (rawtcp.Segment, error) {
-	var sendSequence, firstReceiveSequence uint32
+	var first rawtcp.State
 	sequenceErr := rawtcp.Control(e.socket, func(fd int) (err error) {
-		sendSequence, firstReceiveSequence, err = rawtcp.GetFirstSequences(fd)
+		first, err = rawtcp.ReadFirstState(fd, e.tuple)
 		return err
 	})
 	e.mutex.Lock()
-	e.isFrozen, e.sendSequence, e.receiveSequence = true, sendSequence, firstReceiveSequence+uint32(e.consumedCount)
+	e.isFrozen, e.sendSequence, e.receiveSequence = true, first.SendSequence, first.ReceiveSequence+uint32(e.consumedCount)
 	for range len(e.received) {
 		early := <-e.received
 		early.verdict.Drop()

@@ -4,57 +4,92 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
+	"sync"
 	"time"
 
+	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/capture/record"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/dataplane/steer"
+	"decoysplice/internal/node/proxy/standby"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/session/transcript"
 )
 
-// adoptionTimeout bounds the wait for the decoys of a migrating session.
-const adoptionTimeout = time.Second
+// replica implements standby.Replica.
+type replica struct {
+	server     *server
+	transcript *transcript.Transcript
+	// transcriptErr is set past this proxy's limits.
+	transcriptErr error
+}
 
-// releaseLeases leaves the decoys' sessions to the next owner.
-func releaseLeases(legs []resumedLeg) {
-	for _, resumed := range legs {
-		if resumed.lease != nil {
-			_, _ = resumed.lease.Suspend() // A lease that has failed needs no next owner.
-			resumed.lease.Close()
-		}
+func (s *server) newReplica(string) standby.Replica {
+	return &replica{server: s, transcript: s.newTranscript()}
+}
+
+func (p *replica) AppendLog(data []byte) {
+	if p.transcriptErr == nil {
+		p.transcriptErr = p.transcript.AppendEncoded(data)
 	}
 }
 
-// restoreSession returns a frozen session, which has had no effect outside the
-// process. It takes charge of history, even after an error.
-func (s *server) restoreSession(state *checkpoint, history *transcript.Transcript, switchAddress netip.AddrPort, mayEvict bool) (*relay, error) {
-	c, err := s.restoreConnection(state, switchAddress)
-	if err != nil {
-		return nil, errors.Join(err, history.Close())
+func (p *replica) Discard() { p.transcript.Close() }
+
+// restoredSession implements standby.Restored. Its relay shares the replica's transcript.
+type restoredSession struct {
+	*relay
+	adoption     standby.Adoption
+	state        checkpoint
+	conversation conversation
+	// resumeLog and startSocket give the log and the socket their first effects.
+	resumeLog, startSocket func()
+}
+
+func (p *replica) Restore(adoption standby.Adoption) (standby.Restored, error) {
+	s, a, isDrain := p.server, &restoredSession{adoption: adoption}, adoption.Cause == standby.CauseDrain
+	schema, err := decodeStateFormat(adoption.Hello)
+	if isDrain && (p.transcriptErr != nil || failpoint.IsSet("refuse-adoption", adoption.Epoch)) {
+		err = errors.Join(fmt.Errorf("%s accepts no sessions", s.node.Name), p.transcriptErr)
 	}
-	r := buildRelay(c, history)
-	r.owner.epoch, r.owner.phase, r.splice.isEnabled = state.epoch, ownerInDoubt, false
-	for _, suspended := range state.legs {
-		r.legs[suspended.id] = &leg{id: suspended.id, cancelOpen: func() {}}
-	}
-	var restored conversation
-	externals := r.listExternals()
-	err = errors.Join(snapshot.Decode(state.conversation, &restored, externals...), s.admission.admitOccupant(c, c.settings.deployment.Sessions, mayEvict))
+	codec := snapshot.Codec{Attachments: receivedAttachments(adoption.Attachments), WriterSchema: schema}
 	if err == nil {
-		err = snapshot.Decode(state.attacker, &r.attacker, externals...)
+		err = codec.Decode(adoption.State, &a.state)
 	}
 	if err != nil {
-		r.attacker = nil
-		r.discardSession()
 		return nil, err
 	}
-	r.initializeOutbox(&r.outbox, committedConn{r.attacker, c}, r.handleDelivered)
-	r.machine, r.policy.giveaways, r.plaintext.unmatched = restored.machine, restored.giveaways, restored.plaintext
-	r.visit.slot = restored.visitSlot
-	return r, nil
+	c, err := a.restoreConnection(s)
+	if err != nil {
+		return nil, err
+	}
+	a.relay = buildRelay(c, p.transcript)
+	a.owner.epoch, a.owner.phase, a.splice.isEnabled, codec.Externals = adoption.Epoch, ownerInDoubt, false, a.listExternals()
+	// Without room, a session can stay with an owner that runs.
+	if err = s.admission.admitOccupant(c, c.settings.deployment.Sessions, !isDrain); err == nil {
+		err = codec.Decode(a.state.conversation, &a.conversation)
+	}
+	if err != nil {
+		a.Discard()
+		return nil, err
+	}
+	a.installConversation()
+	failpoint.Reach("after-restore")
+	return a, nil
+}
+
+func (a *restoredSession) installConversation() {
+	restored := &a.conversation
+	a.attacker, a.machine, a.policy.giveaways, a.plaintext.unmatched = restored.attacker, restored.machine, restored.giveaways, restored.plaintext
+	a.visit.slot, a.visit.isSlotPending = restored.visitSlot, restored.isSlotPending
+	a.initializeOutbox(&a.outbox, a.attacker, a.handleQueued)
+	for _, saved := range restored.legs {
+		a.legs[saved.id] = &leg{id: saved.id, cancelOpen: func() {}}
+	}
 }
 
 // findIdentity fails if current cannot serve the session of binding.
@@ -65,8 +100,14 @@ func (s *server) findIdentity(current *settings, binding protocol.Binding) (*per
 	return s.identities.Get(current.findPersona(binding.Persona), binding.Target.Addr())
 }
 
-func (s *server) restoreConnection(state *checkpoint, switchAddress netip.AddrPort) (*connection, error) {
-	current, binding := s.settings.Load(), state.binding
+// selectSwitch prefers that of the former owner.
+func selectSwitch(switches []config.Switch, preferred netip.Addr) netip.Addr {
+	index := slices.IndexFunc(switches, func(node config.Switch) bool { return node.Address.Addr() == preferred })
+	return switches[max(index, 0)].Address.Addr()
+}
+
+func (a *restoredSession) restoreConnection(s *server) (*connection, error) {
+	current, state, binding := s.settings.Load(), &a.state, a.state.binding
 	if (state.returnTTL > 0) != (current.deployment.ReturnTTL > 0) { // A session has a visit for all of its life, or none.
 		current = new(*current)
 		current.deployment = new(*current.deployment)
@@ -77,57 +118,112 @@ func (s *server) restoreConnection(state *checkpoint, switchAddress netip.AddrPo
 	if err := errors.Join(idErr, err); err != nil {
 		return nil, err
 	}
-	socket, err := state.socket.RestoreSocket(steer.GetRouteThrough(switchAddress.Addr()), steer.KeepAlive)
+	switchAddress := selectSwitch(current.deployment.Switches, state.switchAddress)
+	socket, err := state.socket.RestoreSocket(steer.GetRouteThrough(switchAddress), steer.KeepAlive)
 	if err != nil {
 		return nil, err
 	}
-	// An entry from an earlier ownership would override the socket's switch. Without one, the call fails.
-	_ = steer.SetSwitch(steer.Flow{Source: binding.Source, Target: binding.Target}, switchAddress.Addr())
-	position := state.log
-	position.Epoch = uint16(state.epoch)
-	c := s.newConnection(s.moves.ctx, current, socket, binding, s.capture.ResumeStream(sessionID, binding.Source.Addr(), position))
-	c.identity = identity
-	if c.socket.Conn, err = s.gate.Restore(socket, state.socket, &c.socket); err != nil {
+	if len(current.deployment.Switches) > 1 {
+		// An entry from an earlier ownership would override the socket's switch. Without one, the call fails.
+		_ = steer.SetSwitch(steer.Flow{Source: binding.Source, Target: binding.Target}, switchAddress)
+	}
+	state.log.Epoch = uint16(a.adoption.Epoch)
+	log, resumeLog, err := s.capture.PrepareStream(sessionID, binding.Source.Addr(), state.log)
+	if err != nil {
+		return nil, errors.Join(err, socket.SetLinger(0), socket.Close())
+	}
+	c := s.newConnection(s.moves.ctx, current, socket, binding, log)
+	c.identity, a.resumeLog = identity, resumeLog
+	c.socket.queue.restoreChunks(state.socket.Output)
+	if c.socket.Conn, a.startSocket, err = s.gate.Restore(socket, state.socket, &c.socket); err != nil {
 		c.releaseLog()
 		return nil, errors.Join(err, socket.Close())
 	}
 	return c, nil
 }
 
-// discardSession undoes restoreSession.
-func (r *relay) discardSession() {
-	r.hasMoved.Store(true)
-	r.socket.Close()
-	if r.attacker != nil {
-		r.attacker.Close()
+func (a *restoredSession) GetFlow() steer.Flow { return a.getFlow() }
+
+func (a *restoredSession) Discard() {
+	a.hasMoved.Store(true)
+	a.socket.abandon()
+	_ = a.socket.closeAtOnce() // It sends nothing.
+	if attacker := a.conversation.attacker; attacker != nil && a.attacker != nil {
+		attacker.Close()
 	}
-	r.server.admission.releaseOccupant(r.connection)
-	r.timer.Stop()
-	r.transcript.Close()
-	r.releaseLog()
+	a.server.admission.releaseOccupant(a.connection)
+	a.transcript.HandleSpill = nil
+	a.releaseLog()
 }
 
-func (r *relay) startOwnership(previousName string) {
-	r.Record(event.Migration{From: previousName, To: r.server.node.Name, Epoch: r.owner.epoch})
-	r.thawSocket()
+// Start returns once a switch that asks would find the session here.
+func (a *restoredSession) Start() {
+	failpoint.Reach("after-claim", a.owner.epoch)
+	a.server.moves.adoptions.Increment(string(a.adoption.Cause))
+	tracked := make(chan struct{})
+	a.server.moves.sessions.Go(func() { a.runSession(sync.OnceFunc(func() { close(tracked) })) })
+	<-tracked
+	failpoint.Reach("after-adoption", a.owner.epoch)
 }
 
-// runAdoptedSession is runSession for a session that is past its handshake.
-func (r *relay) runAdoptedSession(resumeLegs func() []resumedLeg) {
-	c, s := r.connection, r.server
+// runSession is that of connection for a session that is past its handshake.
+func (a *restoredSession) runSession(reportTracked func()) {
+	r, c, s := a.relay, a.connection, a.server
+	defer reportTracked()
 	defer c.releaseLog()
 	reason := "panic"
 	defer func() { c.Record(event.Close{Reason: reason}) }()
 	defer r.recoverPanic()
-	defer c.socket.Close()
+	defer c.socket.closeAtOnce()
 	defer s.admission.releaseOccupant(c)
 	defer c.flushPlaintext()
+	a.resumeLog()
+	c.Record(event.Migration{From: a.adoption.FormerOwner, To: s.node.Name, Epoch: r.owner.epoch})
+	c.socket.log.StartFlush()
+	c.isDormant.Store(r.machine.IsDormant())
 	c.joinVisit()
 	defer c.leaveVisit()
-	c.isDormant.Store(r.machine.IsDormant())
 	r.resumeVisit()
+	r.mutex.Lock()
+	r.startCommitsLocked()
+	r.mutex.Unlock()
+	a.startSocket()
 	c.relay.Store(r)
 	defer c.trackConnection(s.moves.ctx)()
-	r.continueSession(resumeLegs())
+	reportTracked()
+
+	copiesRestored := s.restoreCopies(a)
+	hasTranscript := r.transcript.Size() == a.state.transcriptSize
+	failpoint.Reach("before-lease-takeover")
+	legs := r.resumeLegs(a.conversation.legs, hasTranscript)
+	c.socket.waitForCopies(copiesRestored)
+	r.continueSession(legs, hasTranscript, a.conversation.promotionEpoch)
+	*a = restoredSession{}
 	reason = c.runRelay(r)
+}
+
+// continueSession makes the machine of an adopted session run.
+func (r *relay) continueSession(legs []resumedLeg, hasTranscript bool, promotionEpoch uint32) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, resumed := range legs {
+		if resumed.err == nil {
+			r.installLegLocked(resumed)
+		}
+	}
+	r.owner.phase = ownerRunning
+	r.socket.queue.isCommitDue.Store(true)
+	r.stepLocked(func(now time.Duration) {
+		if r.machine.HandleTakeover(now); !hasTranscript {
+			r.machine.HandleTranscriptLoss()
+		}
+		if promotionEpoch > 0 {
+			r.awaitPromotionLocked(promotionEpoch)
+		}
+		for _, resumed := range legs {
+			if resumed.err != nil {
+				r.machine.HandleLegClosed(now, resumed.id, resumed.err)
+			}
+		}
+	})
 }

@@ -1,164 +1,293 @@
 package proxy
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/netip"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/dataplane/gate"
-	"decoysplice/internal/node/proxy/pool"
+	"decoysplice/internal/dataplane/steer"
+	"decoysplice/internal/node/proxy/standby"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/wire"
 	"decoysplice/internal/session"
+	"decoysplice/internal/session/transcript"
 	"decoysplice/internal/visit"
 )
 
-// ownerPhase is a relay's progress in giving its session away, or in taking it.
-type ownerPhase int
-
 const (
-	ownerRunning ownerPhase = iota
-	// ownerFrozen reports events to the machine, and does not advance it.
-	ownerFrozen
-	// ownerInDoubt makes events wait, since another proxy may have the session.
-	ownerInDoubt
+	// stateVersion must change if a build cannot continue the sessions of an earlier one although it decodes
+	// them: a field or a constant has another meaning, or a new field is wrong while it is zero.
+	stateVersion = 1
+	// replicatedTranscriptLimit keeps uploads to a full machine from crossing the network once more.
+	replicatedTranscriptLimit = 1 << 20
+	// commitLogLimit bounds the transcript in one commit. The standby asks for a longer part.
+	commitLogLimit = 8 << 20
 )
 
-// ownership is guarded by the relay's mutex.
-type ownership struct {
-	// epoch counts the attempts to move the session. The switch, the agents and
-	// the readers of the log each ignore an owner with an older one.
-	epoch uint32
-	phase ownerPhase
-	// isEpochPending is set while a successor may claim epoch.
-	isEpochPending bool
-	// pendingCommitCount counts the commits whose durability is not yet reported.
-	pendingCommitCount int
-	// isInputBlocked is set while the attacker's reader waits for the input queue.
-	isInputBlocked bool
-	externals      []*snapshot.Externals
-	// injections is locked from before a migration's checkpoint until its outcome.
-	injections sync.RWMutex
-	// executedEnd is the machine's after its last step.
-	executedEnd int64
-	// hasNewEpoch tells the replicator that epoch or executedEnd has changed without a record. It needs no mutex.
-	hasNewEpoch atomic.Bool
-}
+var errUnkeptOutput = errors.New("the attacker has not acknowledged the handshake")
 
-// checkpoint is all that another proxy needs, besides the transcript, to
-// continue a session.
+// checkpoint is all that another proxy needs, besides the transcript, to continue
+// a session. The parts that change least come first.
 type checkpoint struct {
-	binding protocol.Binding
-	epoch   uint32
-	socket  gate.State
-	log     writer.Position
-	// attacker and conversation are encoded apart, since their externals exist only
-	// once the fields above are restored.
-	attacker, conversation []byte
-	legs                   []suspendedLeg
-	transcriptSize         int64
-	returnTTL              time.Duration
+	binding       protocol.Binding
+	returnTTL     time.Duration
+	switchAddress netip.Addr
+	// conversation is encoded apart, since its externals exist only once the other fields are restored.
+	conversation   []byte
+	transcriptSize int64
+	log            writer.Position
+	socket         gate.State
 }
 
-// conversation is the state above the attacker's protocol.
+// conversation is the state above the socket.
 type conversation struct {
-	machine   *session.Machine
+	attacker  protocol.Conn
 	giveaways rules.Filter
 	plaintext wire.UnmatchedBuffer
 	visitSlot visit.Slot
+	// isSlotPending is that of visitState.
+	isSlotPending bool
+	// promotionEpoch is that of the machine's latest promotion, until its record is durable.
+	promotionEpoch uint32
+	legs           []savedLeg
+	machine        *session.Machine
 }
 
-// suspendedLeg has a zero token if it cannot be resumed.
-type suspendedLeg struct {
-	id      session.LegID
-	request pool.Request
-	token   pool.Token
-	// unwritten holds inputs that follow those of token. The machine counts them as sent.
-	unwritten []protocol.Message
+// stateFormat tells a standby how to read a build's checkpoints.
+type stateFormat struct {
+	Version int             `json:"version"`
+	Schema  snapshot.Schema `json:"schema"`
+}
+
+func encodeStateFormat() []byte {
+	encoded, _ := json.Marshal(stateFormat{stateVersion, snapshot.DeriveSchema(&checkpoint{}, &conversation{})}) // It is plain data.
+	return encoded
+}
+
+// stateFormats maps each result of encodeStateFormat that a proxy has sent to its snapshot.Schema.
+var stateFormats sync.Map
+
+func decodeStateFormat(encoded []byte) (snapshot.Schema, error) {
+	if known, found := stateFormats.Load(string(encoded)); found {
+		return known.(snapshot.Schema), nil
+	}
+	var format stateFormat
+	if err := json.Unmarshal(encoded, &format); err != nil {
+		return nil, fmt.Errorf("read the owner's state format: %w", err)
+	}
+	if format.Version != stateVersion {
+		return nil, fmt.Errorf("the owner's session state has version %d, expected %d", format.Version, stateVersion)
+	}
+	stateFormats.Store(string(encoded), format.Schema)
+	return format.Schema, nil
+}
+
+// checkpointEncoder is what one session's checkpoints share.
+type checkpointEncoder struct {
+	externals []*snapshot.Externals
+	// switchAddress is found at the first checkpoint, if there are several switches.
+	switchAddress netip.Addr
+	// logEnd is that of the latest commit.
+	logEnd int64
+	// previousIDs has the attachments of the latest checkpoint, and ids those of the one being encoded.
+	previousIDs, ids map[attachmentKey]uint64
+	attachments      []standby.Attachment
+	lastID           uint64
+}
+
+// attachmentKey keeps its memory from being reused for other bytes.
+type attachmentKey struct {
+	first  *byte
+	length int
+}
+
+// Attach implements snapshot.Attachments.
+func (e *checkpointEncoder) Attach(data []byte) uint64 {
+	key := attachmentKey{unsafe.SliceData(data), len(data)}
+	if id, found := e.ids[key]; found {
+		return id
+	}
+	id, found := e.previousIDs[key]
+	if !found {
+		e.lastID++
+		id = e.lastID
+	}
+	if e.ids == nil {
+		e.ids = map[attachmentKey]uint64{}
+	}
+	e.ids[key], e.attachments = id, append(e.attachments, standby.Attachment{ID: id, Data: data})
+	return id
+}
+
+func (e *checkpointEncoder) FindAttachment(uint64) []byte { return nil }
+
+// receivedAttachments implements snapshot.Attachments for an adoption.
+type receivedAttachments map[uint64][]byte
+
+func (receivedAttachments) Attach([]byte) uint64 { return 0 }
+
+// FindAttachment returns a copy, since an adapter may reuse the memory of an input.
+func (a receivedAttachments) FindAttachment(id uint64) []byte { return append([]byte(nil), a[id]...) }
+
+// checkpointBuffers lets an idle session hold no buffer.
+type checkpointBuffers struct{ conversation, state, log []byte }
+
+var checkpointBufferPool = sync.Pool{New: func() any { return &checkpointBuffers{} }}
+
+func (c *pendingCommit) releaseBuffers() {
+	if c.buffers != nil {
+		checkpointBufferPool.Put(c.buffers)
+	}
+	c.Commit, c.buffers = standby.Commit{}, nil
 }
 
 func (r *relay) listExternals() []*snapshot.Externals {
-	if r.owner.externals != nil {
-		return r.owner.externals
+	e := &r.commits.encoder
+	if e.externals == nil {
+		externals := protocol.NameExternals(&r.socket, r.connection)
+		externals.Add("adapter", r.adapter)
+		externals.Add("effects", (*effects)(r))
+		externals.Add("policy", r.policy)
+		externals.Add("transcript", r.transcript)
+		e.externals = []*snapshot.Externals{externals, r.settings.catalogExternals}
 	}
-	externals := protocol.NameExternals(&r.socket, r.connection)
-	externals.Add("adapter", r.adapter)
-	externals.Add("effects", (*effects)(r))
-	externals.Add("policy", r.policy)
-	externals.Add("transcript", r.transcript)
-	r.owner.externals = []*snapshot.Externals{externals, r.settings.catalogExternals}
-	return r.owner.externals
+	return e.externals
 }
 
-// wakeMachine is a step without an event. Unlike one with an event, it does not
-// wait for the outcome of a move.
-func (r *relay) wakeMachine() {
-	defer r.recoverPanic()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.owner.phase == ownerRunning {
-		r.stepLocked(func(time.Duration) {})
+// discardAcknowledgedOutput reports whether the socket's queue has all bytes that the attacker may lack.
+func (r *relay) discardAcknowledgedOutput() (isComplete bool) {
+	size, writtenOffset := r.socket.queue.getRetainedSize()
+	if size == 0 {
+		return true
 	}
+	// A write that follows getRetainedSize only makes the result smaller.
+	count, err := r.socket.CountUnacknowledged()
+	return err == nil && r.socket.queue.discardAcknowledged(writtenOffset-min(uint64(count), writtenOffset))
 }
 
-// isAtRestLocked reports whether no goroutine holds a part of the session's state,
-// apart from the legs. The socket must be frozen, with no write running.
-func (r *relay) isAtRestLocked() bool {
-	for _, l := range r.legs {
-		if l.awaitsClaim {
-			return false
+// buildCheckpointLocked fills in next. The session must be at rest.
+func (r *relay) buildCheckpointLocked(next *pendingCommit) (err error) {
+	e := &r.commits.encoder
+	if isComplete := r.discardAcknowledgedOutput(); !isComplete && !r.commits.hasCheckpoint && r.owner.epoch == 0 {
+		return errUnkeptOutput
+	}
+	next.buffers = checkpointBufferPool.Get().(*checkpointBuffers)
+	e.attachments = nil
+	if err = r.encodeCheckpointLocked(next); err == nil {
+		err = r.encodeTranscriptLocked(next)
+	}
+	if err != nil {
+		clear(e.ids)
+		next.releaseBuffers()
+		return err
+	}
+	clear(e.previousIDs)
+	e.previousIDs, e.ids, next.Attachments, e.attachments = e.ids, e.previousIDs, e.attachments, nil
+	next.requiredVersion = r.visit.appendedVersion
+	return nil
+}
+
+func (r *relay) encodeCheckpointLocked(next *pendingCommit) error {
+	e, buffers := &r.commits.encoder, next.buffers
+	codec := snapshot.Codec{Externals: r.listExternals(), Attachments: e}
+	chunks, firstOffset, endOffset := r.socket.queue.listChunks()
+	legs, err := r.saveLegsLocked()
+	if err != nil {
+		return err
+	}
+	buffers.conversation, err = codec.Append(buffers.conversation[:0], &conversation{
+		attacker: r.attacker, giveaways: r.policy.giveaways, plaintext: r.plaintext.unmatched, visitSlot: r.visit.slot,
+		isSlotPending: r.visit.isSlotPending, promotionEpoch: r.promotionEpoch, legs: legs, machine: r.machine,
+	})
+	if err != nil {
+		return err
+	}
+	state := &checkpoint{
+		binding: r.binding, returnTTL: r.settings.deployment.ReturnTTL, switchAddress: r.findSwitchLocked(),
+		conversation: buffers.conversation, transcriptSize: r.transcript.Size(),
+	}
+	copyErr := r.socket.CopyState(chunks, firstOffset, func(socket gate.State) {
+		if next.point = r.socket.queue.getEnd(); next.point.offset != endOffset {
+			err = snapshot.ErrBusy // The adapter has written outside of Read and Write.
+			return
 		}
-	}
-	if r.sharesMachine() && r.visit.member.GetStatus().IsPending {
-		return false
-	}
-	return r.closeReason == "" && !r.machine.IsClosed() && r.outbox.isEmpty() && r.owner.pendingCommitCount == 0 && (r.owner.isInputBlocked || r.socket.IsAwaitingInput())
+		state.socket, state.log = socket, r.socket.log.GetPosition()
+		buffers.state, err = codec.Append(buffers.state[:0], state)
+	})
+	next.State, next.requiredSequence = buffers.state, state.log.RequiredSequence
+	return errors.Join(copyErr, err)
 }
 
-// buildCheckpointLocked fills in all but the socket, the legs and the log.
-func (r *relay) buildCheckpointLocked() (*checkpoint, error) {
-	if !r.isAtRestLocked() {
-		return nil, fmt.Errorf("%w: a message is under way", snapshot.ErrBusy)
+// encodeTranscriptLocked omits a transcript that is useless, or that costs more than a failover of a slot is worth.
+func (r *relay) encodeTranscriptLocked(next *pendingCommit) (err error) {
+	e, size := &r.commits.encoder, r.transcript.Size()
+	switch isLarge := size > replicatedTranscriptLimit && r.machine.GetTier() == protocol.Full; {
+	case r.machine.IsPinned(), isLarge && !r.commits.transfer.isPlanned:
+	case size-e.logEnd > commitLogLimit:
+		next.LogStart, next.LogEnd = size, size
+	default:
+		next.LogStart = e.logEnd
+		next.buffers.log, next.LogEnd, err = r.transcript.EncodeEntries(next.buffers.log[:0], e.logEnd, size)
+		next.Log = next.buffers.log
 	}
-	built, externals := &checkpoint{binding: r.binding, epoch: r.owner.epoch, transcriptSize: r.transcript.Size(), returnTTL: r.settings.deployment.ReturnTTL}, r.listExternals()
-	var attackerErr, conversationErr error
-	built.attacker, attackerErr = snapshot.Encode(&r.attacker, externals...)
-	built.conversation, conversationErr = snapshot.Encode(&conversation{
-		machine: r.machine, giveaways: r.policy.giveaways, plaintext: r.plaintext.unmatched,
-		visitSlot: r.visit.slot,
-	}, externals...)
-	return built, errors.Join(attackerErr, conversationErr)
+	if err == nil {
+		e.logEnd = next.LogEnd
+	}
+	return err
 }
 
-// thawSocket ends the freeze of the attacker's socket.
-func (r *relay) thawSocket() {
-	r.socket.writeMutex.Lock()
-	unwritten, err := r.socket.Thaw()
-	if freezer, ok := r.attacker.(protocol.Freezer); ok {
-		freezer.SetFrozen(false)
+// findSwitchLocked returns the zero value if any switch will do.
+func (r *relay) findSwitchLocked() netip.Addr {
+	e, switches := &r.commits.encoder, r.settings.deployment.Switches
+	if len(switches) > 1 && !e.switchAddress.IsValid() {
+		node, _ := steer.FindSwitch(switches, r.getFlow()) // The next checkpoint tries again.
+		e.switchAddress = node.Address.Addr()
 	}
-	if len(unwritten) == 0 && err == nil {
-		r.socket.writeMutex.Unlock()
+	return e.switchAddress
+}
+
+// recycleEntryLocked is given an entry that the log and the transcript have copied.
+func (r *relay) recycleEntryLocked(entry transcript.Entry) {
+	if _, ok := r.attacker.(protocol.Recycler); ok && entry.Direction == protocol.Input && len(entry.Message.Data) >= snapshot.MinAttachmentSize {
+		r.commits.spilled = append(r.commits.spilled, entry.Message)
+	}
+}
+
+// takeRecyclableLocked gives next the spilled inputs that no leg retains.
+func (r *relay) takeRecyclableLocked(next *pendingCommit) {
+	k := &r.commits
+	if len(k.spilled) == 0 {
 		return
 	}
-	// Counting the bytes as a message keeps the session from closing before them.
-	r.mutex.Lock()
-	r.outbox.unwrittenCount++
-	r.mutex.Unlock()
-	go func() {
-		defer r.recoverPanic()
-		if err == nil {
-			_, err = r.socket.WriteAfter(r.socket.waitForBarrier, unwritten)
+	isRetained := map[*byte]bool{}
+	for _, l := range r.legs {
+		for _, input := range l.retained {
+			isRetained[unsafe.SliceData(input.Data)] = true
 		}
-		r.socket.writeMutex.Unlock()
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.outbox.unwrittenCount--
-		r.handleDelivered(0, err)
-	}()
+	}
+	k.spilled = slices.DeleteFunc(k.spilled, func(input protocol.Message) bool {
+		if isRetained[unsafe.SliceData(input.Data)] {
+			return false
+		}
+		next.recyclable, next.needsStep = append(next.recyclable, input), true
+		return true
+	})
+}
+
+// recycleInputsLocked follows the release of the commit's inputs.
+func (r *relay) recycleInputsLocked(inputs []protocol.Message) {
+	for _, input := range inputs {
+		if r.unwrittenInputSize == 0 {
+			r.attacker.(protocol.Recycler).Recycle(input)
+		}
+	}
 }

@@ -43,8 +43,8 @@ type connection struct {
 	isDormant atomic.Bool
 	// hasMoved is set if another proxy owns the session and its log.
 	hasMoved atomic.Bool
-	// keepsSlot makes the end of the session suspend its leases of full machines.
-	keepsSlot atomic.Bool
+	// keepsLeases makes the end of the session suspend its leases.
+	keepsLeases atomic.Bool
 	// relay is set once the handshake is over.
 	relay atomic.Pointer[relay]
 }
@@ -77,7 +77,7 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 // newConnection returns a connection without a gate. The caller must call releaseLog.
 func (s *server) newConnection(ctx context.Context, current *settings, socket *net.TCPConn, binding protocol.Binding, log *writer.Stream) *connection {
 	c := &connection{server: s, tcp: socket, settings: current, binding: binding, profile: current.profiles[binding.Persona], adapter: current.adapters[binding.Protocol]}
-	c.arrivalTime = time.Now()
+	c.arrivalTime, c.socket.queue.changed.L = time.Now(), &c.socket.queue.mutex
 	c.socket.log, c.socket.waitSeconds = log, s.metrics.captureWait
 	c.socket.ctx, c.socket.cancel = context.WithCancelCause(context.WithoutCancel(ctx)) // trackConnection ends it.
 	c.socket.capacityContext, c.socket.cancelCapacityWait = context.WithCancelCause(c.socket.ctx)
@@ -171,7 +171,7 @@ func (c *connection) abortSession(cause error) {
 	if r := c.relay.Load(); r != nil {
 		r.abort(cause.Error())
 	}
-	c.socket.Close()
+	c.socket.closeAtOnce()
 }
 
 // reportPanic logs a recovered panic, which ends only its own session, and

@@ -11,24 +11,18 @@ func (c *connection) startsDormant() bool {
 	return c.sharesMachine() && (c.binding.Protocol == modbus.Name || c.binding.Protocol == s7comm.Name)
 }
 
-// activateSession enters the visit of a dormant session, whose first request is the record with sequence.
-func (r *relay) activateSession(sequence uint64) error {
+// activateSession enters the visit of a dormant session, at its first request.
+func (r *relay) activateSession() error {
 	r.mutex.Lock()
-	for r.owner.phase != ownerRunning && r.closeReason == "" {
-		r.progress.Wait()
-	}
+	r.waitUntilRunningLocked()
 	if r.closeReason != "" {
 		r.mutex.Unlock()
 		return nil
 	}
-	r.owner.phase = ownerInDoubt // Events and moves wait for the new machine.
+	r.owner.phase = ownerActivating
 	r.mutex.Unlock()
 	r.isDormant.Store(false)
-	err := r.invalidateDormantCheckpoint(sequence)
-	if err == nil {
-		err = r.enterVisit()
-	}
-	if err != nil {
+	if err := r.enterVisit(); err != nil {
 		return err
 	}
 	r.mutex.Lock()
@@ -41,9 +35,4 @@ func (r *relay) activateSession(sequence uint64) error {
 	r.mutex.Unlock()
 	r.handleVisitChange()
 	return nil
-}
-
-// invalidateDormantCheckpoint keeps a takeover from running the first request a second time.
-func (r *relay) invalidateDormantCheckpoint(sequence uint64) error {
-	return r.socket.log.WaitDurable(r.socket.ctx, sequence)
 }

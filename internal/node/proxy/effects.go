@@ -17,9 +17,7 @@ type effects relay
 
 func (e *effects) OpenLeg(id session.LegID, tier protocol.Tier, speculative bool, exclude []string) {
 	failpoint.Trace("effects", e.server.node.Name, e, "open")
-	binding := e.binding
-	binding.Leg = int(id)
-	binding.IsReplacement = e.machine != nil && e.machine.GetTier() == protocol.Full
+	binding := e.buildLegBinding(id, e.machine != nil && e.machine.GetTier() == protocol.Full)
 	ctx, cancel := context.WithCancel(context.Background())
 	e.legs[id] = &leg{id: id, cancelOpen: cancel, request: pool.Request{
 		Tier:           tier,
@@ -31,6 +29,12 @@ func (e *effects) OpenLeg(id session.LegID, tier protocol.Tier, speculative bool
 	}}
 	(*relay)(e).constrainLegLocked(e.legs[id])
 	go (*relay)(e).openLeg(ctx, e.legs[id])
+}
+
+func (c *connection) buildLegBinding(id session.LegID, isReplacement bool) protocol.Binding {
+	binding := c.binding
+	binding.Leg, binding.IsReplacement = int(id), isReplacement
+	return binding
 }
 
 func (e *effects) ClaimLeg(id session.LegID) {
@@ -57,7 +61,7 @@ func (e *effects) CloseLeg(id session.LegID) {
 	delete(e.legs, id)
 	l.cancelOpen()
 	if l.lease != nil {
-		if e.keepsSlot.Load() && l.request.Tier == protocol.Full {
+		if e.keepsLeases.Load() {
 			_, _ = l.lease.Suspend() // It fails if the successor has the lease already.
 		}
 		l.lease.Close()
@@ -66,14 +70,7 @@ func (e *effects) CloseLeg(id session.LegID) {
 
 func (e *effects) Send(id session.LegID, input protocol.Message) {
 	failpoint.Trace("effects", e.server.node.Name, e, "send")
-	l := e.legs[id]
-	l.inputCount++
-	if l.outbox.isEmpty() && !needsPayload(input) && l.lease.TryWrite(input) {
-		e.sentInputs = append(e.sentInputs, sentInput{id, input.Size()})
-	} else {
-		e.unwrittenInputSize += input.Size()
-		(*relay)(e).enqueueLocked(&l.outbox, input)
-	}
+	(*relay)(e).sendInputLocked(e.legs[id], input)
 }
 
 func (e *effects) Deliver(output protocol.Message) {
@@ -108,7 +105,6 @@ func (e *effects) Record(details event.Event) {
 	// Like a commit, the first primary's name is durable before its first byte.
 	if _, namesOwner := details.(event.Attach); namesOwner {
 		e.socket.raiseBarrier(sequence)
-		e.socket.log.StartFlush()
 	}
 }
 
@@ -116,15 +112,22 @@ func (e *effects) Commit(commit event.Commit) {
 	failpoint.Trace("effects", e.server.node.Name, e, "commit")
 	r := (*relay)(e)
 	r.countEvent(commit)
-	r.owner.pendingCommitCount++
-	sequence := e.socket.log.AppendEvent(commit)
+	e.socket.raiseBarrier(e.socket.log.AppendEvent(commit))
 	e.socket.log.Expedite()
-	e.socket.log.NotifyDurable(sequence, func() {
+	r.awaitPromotionLocked(commit.Epoch)
+}
+
+// awaitPromotionLocked keeps the former primary until a successor no longer needs it.
+func (r *relay) awaitPromotionLocked(epoch uint32) {
+	r.promotionEpoch = epoch
+	r.socket.queue.isCommitDue.Store(true)
+	r.socket.notifyCommitted(func() {
 		go func() {
 			defer r.recoverPanic()
 			r.step(func(time.Duration) {
-				r.owner.pendingCommitCount--
-				r.machine.HandleCommitDurable(commit.Epoch)
+				if r.machine.HandleCommitDurable(epoch); r.promotionEpoch == epoch {
+					r.promotionEpoch = 0
+				}
 			})
 		}()
 	})

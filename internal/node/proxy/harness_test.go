@@ -168,7 +168,7 @@ func (p *testProxy) startWrappedSession(wrap func(*testAttacker) protocol.Conn) 
 		binding: protocol.Binding{SessionID: sessionID.String(), Protocol: "ssh", StartTime: time.Now()},
 	}
 	c.socket.ctx, c.socket.log, c.socket.waitSeconds = p.t.Context(), p.capture.OpenStream(sessionID), p.metrics.captureWait
-	c.socket.capacityContext = c.socket.ctx
+	c.socket.capacityContext, c.socket.queue.changed.L = c.socket.ctx, &c.socket.queue.mutex
 	a := &testAttacker{p.t, &c.socket, make(chan protocol.Message), make(chan protocol.Message, 1000), make(chan string, 1)}
 	go func() {
 		r := newRelay(c, wrap(a))

@@ -3,7 +3,6 @@ package proxy
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/link"
@@ -28,8 +27,13 @@ type leg struct {
 	scheduleRead func()
 	// The counts include the messages of earlier owners, and inputs in the outbox.
 	inputCount, outputCount int
-	awaitsClaim             bool
-	isSuspended             atomic.Bool
+	awaitsClaim, isRetained bool
+	// isCommitted is set if the decoy keeps the output that follows the latest commit.
+	isCommitted bool
+	// retained holds the last inputs, for a successor. withheld holds those that wait for a commit.
+	retained     []protocol.Message
+	withheld     []withheldInput
+	withheldSize int
 	// lastOutput is the latest output with data. Only the packet splice needs it.
 	lastOutput protocol.Message
 }
@@ -121,7 +125,7 @@ func (r *relay) readOutputs(ctx context.Context, l *leg, outputs []protocol.Mess
 
 func (r *relay) reportLegClosed(l *leg, err error) {
 	switch {
-	case errors.Is(err, link.ErrDetached), l.isSuspended.Load():
+	case errors.Is(err, link.ErrDetached):
 	case errors.Is(err, link.ErrFenced):
 		r.dropSession()
 	default:
@@ -143,6 +147,7 @@ func (r *relay) attachLease(l *leg, lease *pool.Lease) bool {
 
 func (r *relay) installLeaseLocked(l *leg, lease *pool.Lease) {
 	l.lease = lease
+	lease.KeepOutputFrom(l.outputCount)
 	// A failed write is reported by Read, after the output that preceded it.
 	r.initializeOutbox(&l.outbox, payloadConn{lease, r.connection}, func(size int, _ error) {
 		r.unwrittenInputSize -= size
@@ -156,14 +161,15 @@ func (r *relay) installLeaseLocked(l *leg, lease *pool.Lease) {
 func (r *relay) submitOutputs(l *leg, outputs []protocol.Message, isOpen bool) (isDrained, mustWrite bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(outputs) == 0 && l.isSuspended.Load() {
-		return false, false
-	}
+	r.waitUntilRunningLocked()
 	hadWriter := r.outbox.hasWriter
 	r.outbox.hasWriter = true
 	r.stepLocked(func(now time.Duration) {
 		for _, output := range outputs {
 			r.handleOutputLocked(now, l, output)
+		}
+		if !l.isCommitted {
+			l.lease.KeepOutputFrom(l.outputCount)
 		}
 	})
 	isDrained = isOpen && !r.isOutputQueueFullLocked(l) && l.lease.NotifyReadable(l.scheduleRead)
@@ -185,6 +191,11 @@ func (r *relay) submitOutputs(l *leg, outputs []protocol.Message, isOpen bool) (
 func (r *relay) handleOutputLocked(now time.Duration, l *leg, output protocol.Message) {
 	if l.outputCount++; r.server.splicer != nil && len(output.Data) > 0 {
 		l.lastOutput = output
+	}
+	if l.isCommitted {
+		if r.commits.outputSize += output.Size(); r.commits.outputSize > uncommittedOutputLimit {
+			r.socket.queue.isCommitDue.Store(true)
+		}
 	}
 	r.machine.HandleOutput(now, l.id, output)
 }

@@ -1,6 +1,10 @@
 package proxy
 
-import "decoysplice/internal/protocol"
+import (
+	"sync/atomic"
+
+	"decoysplice/internal/protocol"
+)
 
 // outbox queues messages for a connection whose Write may block. The machine
 // bounds its size. It is guarded by the relay's mutex.
@@ -15,10 +19,12 @@ type outbox struct {
 	// unwrittenCount includes the batch that is being written.
 	unwrittenCount int
 	hasWriter      bool
+	// isWriting is !isEmpty for a caller without the mutex.
+	isWriting atomic.Bool
 }
 
 func (r *relay) initializeOutbox(o *outbox, conn protocol.Conn, handleWritten func(size int, err error)) {
-	*o = outbox{conn: conn, handleWritten: handleWritten, writeAll: func() { r.writeOutbox(o) }}
+	o.conn, o.handleWritten, o.writeAll = conn, handleWritten, func() { r.writeOutbox(o) }
 }
 
 func (o *outbox) isEmpty() bool { return o.unwrittenCount == 0 }
@@ -26,6 +32,7 @@ func (o *outbox) isEmpty() bool { return o.unwrittenCount == 0 }
 func (r *relay) enqueueLocked(o *outbox, message protocol.Message) {
 	o.queue = append(o.queue, message)
 	o.unwrittenCount++
+	o.isWriting.Store(true)
 	if !o.hasWriter {
 		o.hasWriter = true
 		r.server.workers.Go(o.writeAll)
@@ -49,6 +56,7 @@ func (r *relay) exchangeBatch(o *outbox, written []protocol.Message, err error) 
 			size += message.Size()
 		}
 		o.unwrittenCount -= len(written)
+		o.isWriting.Store(!o.isEmpty())
 		clear(written)
 		o.batch, o.spare = nil, written[:0]
 		o.handleWritten(size, err)

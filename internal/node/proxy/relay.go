@@ -47,6 +47,7 @@ type relay struct {
 	machine    *session.Machine
 	policy     *policy
 	owner      ownership
+	commits    commitState
 	transcript *transcript.Transcript
 	outbox     outbox
 	legs       map[session.LegID]*leg
@@ -61,7 +62,9 @@ type relay struct {
 	isDrained atomic.Bool
 	// handoffStartTime is zero unless an escalation awaits its outcome.
 	handoffStartTime time.Time
-	splice           spliceState
+	// promotionEpoch is that of the machine's latest promotion, until its record is durable.
+	promotionEpoch uint32
+	splice         spliceState
 }
 
 type sentInput struct {
@@ -86,6 +89,7 @@ func buildRelay(c *connection, history *transcript.Transcript) *relay {
 		close(r.done)
 	})
 	r.timer = c.server.scheduler.NewTimer(r.wakeMachine)
+	r.initializeCommits()
 	r.policy = &policy{connection: c, forecast: c.server.forecasts.StartSession(c.binding.Protocol)}
 	history.HandleSpill = r.recycleEntryLocked
 	return r
@@ -94,9 +98,10 @@ func buildRelay(c *connection, history *transcript.Transcript) *relay {
 func newRelay(c *connection, attacker protocol.Conn) *relay {
 	r := buildRelay(c, c.server.newTranscript())
 	r.attacker = attacker
-	r.initializeOutbox(&r.outbox, committedConn{attacker, c}, r.handleDelivered)
+	r.initializeOutbox(&r.outbox, attacker, r.handleQueued)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.startCommitsLocked()
 	r.createMachineLocked()
 	return r
 }
@@ -134,9 +139,12 @@ func (r *relay) run() string {
 	r.waitForFinish()
 	r.splice.forwarder.Wait()
 	r.timer.Stop()
+	r.commits.timer.Stop()
 	if r.drainTimer != nil {
 		r.drainTimer.Stop()
 	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.transcript.Close()
 	return r.closeReason
 }
@@ -158,30 +166,32 @@ func (r *relay) step(report func(now time.Duration)) {
 }
 
 func (r *relay) stepLocked(report func(now time.Duration)) {
-	for r.owner.phase == ownerInDoubt && r.closeReason == "" {
-		r.progress.Wait()
-	}
-	if r.closeReason != "" {
+	if r.waitUntilRunningLocked(); r.closeReason != "" {
 		return
 	}
 	now := time.Since(r.binding.StartTime)
 	report(now)
-	if r.owner.phase == ownerFrozen {
-		return
-	}
 	if deadline := r.advanceLocked(now); deadline != session.Never {
 		r.timer.Reset(r.binding.StartTime.Add(deadline))
 	} else {
 		r.timer.Suspend()
 	}
-	if executedEnd := r.machine.GetExecutedEnd(); executedEnd != r.owner.executedEnd {
-		r.owner.executedEnd = executedEnd
-		r.owner.hasNewEpoch.Store(true)
-	}
 	r.advanceVisitLocked()
 	r.closeIfDrainedLocked()
 	r.scheduleSpliceLocked(minSpliceDelay)
+	r.commitIfDueLocked()
 	r.progress.Broadcast()
+}
+
+// wakeMachine is a step without an event. Unlike one with an event, it does not
+// wait for the outcome of a move.
+func (r *relay) wakeMachine() {
+	defer r.recoverPanic()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.owner.phase == ownerRunning {
+		r.stepLocked(func(time.Duration) {})
+	}
 }
 
 func (r *relay) advanceLocked(now time.Duration) (deadline time.Duration) {
@@ -196,6 +206,7 @@ func (r *relay) advanceLocked(now time.Duration) (deadline time.Duration) {
 
 func (r *relay) readAttacker() {
 	defer r.recoverPanic()
+	defer r.parkReader()
 	for runSize := 0; ; {
 		input, err := r.attacker.Read()
 		if errors.Is(err, gate.ErrDetached) {
@@ -211,7 +222,7 @@ func (r *relay) readAttacker() {
 		}
 		sequence := r.logReadInput(input)
 		if r.isDormant.Load() {
-			if err := r.activateSession(sequence); err != nil {
+			if err := r.activateSession(); err != nil {
 				r.abort("visit: " + err.Error())
 				return
 			}
@@ -223,6 +234,7 @@ func (r *relay) readAttacker() {
 			// An adapter can expand one read into many inputs. Its next read reports an error.
 			_ = r.socket.waitForCapacity()
 			runtime.Gosched()
+			r.resumeReader()
 		}
 	}
 }
@@ -238,8 +250,8 @@ func (r *relay) logReadInput(input protocol.Message) (sequence uint64) {
 	return r.socket.log.AppendMessage(protocol.Input, input)
 }
 
-// submitInput sends input to the log and to the machine in parallel. An emulator's
-// reply, or the input's ACK, starts the flush, so that both records share one sync.
+// submitInput sends input to the log and to the machine in parallel. The commit of its
+// reply or of its ACK starts the flush, so that both records share one sync.
 func (r *relay) submitInput(input protocol.Message) {
 	r.submitLoggedInput(input, r.socket.log.AppendMessage(protocol.Input, input))
 }
@@ -247,20 +259,11 @@ func (r *relay) submitInput(input protocol.Message) {
 func (r *relay) submitLoggedInput(input protocol.Message, sequence uint64) {
 	r.socket.raiseBarrier(sequence)
 	r.step(func(time.Duration) {
-		if !input.Has(protocol.Continue) && r.machine.GetTier() == protocol.Full {
-			r.socket.log.StartFlush()
-		}
+		r.commits.isEager = true
 		r.splice.inputSize += uint64(len(input.Data))
 		r.announceWriteLocked(input)
 		r.machine.HandleInput(input)
 	})
-}
-
-// recycleEntryLocked is given an entry that the log and the transcript have copied.
-func (r *relay) recycleEntryLocked(entry transcript.Entry) {
-	if recycler, ok := r.attacker.(protocol.Recycler); ok && entry.Direction == protocol.Input && r.unwrittenInputSize == 0 {
-		recycler.Recycle(entry.Message)
-	}
 }
 
 func (r *relay) waitForInputCapacity() {
@@ -274,11 +277,26 @@ func (r *relay) waitForInputCapacity() {
 		return
 	}
 	defer time.AfterFunc(inputStallTimeout, func() { r.abort("input stalled") }).Stop()
-	r.owner.isInputBlocked = true
+	r.commits.isReaderActive.Store(false)
+	r.commitIfDueLocked()
 	for r.closeReason == "" && (r.machine.GetQueuedInputSize() >= limit || r.owner.phase != ownerRunning) {
 		r.progress.Wait()
 	}
-	r.owner.isInputBlocked = false
+	r.commits.isReaderActive.Store(true)
+}
+
+// handleQueued follows the adapter's Write. The outputs are delivered once the socket has their bytes.
+func (r *relay) handleQueued(size int, err error) {
+	if err != nil || !r.socket.queue.addDelivery(size) {
+		r.handleDelivered(size, err)
+	}
+	r.commitIfDueLocked()
+}
+
+func (r *relay) reportDelivered(size int, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.handleDelivered(size, err)
 }
 
 func (r *relay) handleDelivered(size int, err error) {
@@ -292,7 +310,7 @@ func (r *relay) handleDelivered(size int, err error) {
 }
 
 func (r *relay) closeIfDrainedLocked() {
-	if (r.closeReason != "" || r.machine.IsClosed()) && r.outbox.isEmpty() && !r.isDrained.Swap(true) {
+	if (r.closeReason != "" || r.machine.IsClosed()) && r.outbox.isEmpty() && r.socket.queue.isWritten() && !r.isDrained.Swap(true) {
 		go r.closeAttacker()
 	}
 }
@@ -308,7 +326,7 @@ func (r *relay) abort(reason string) {
 	}
 	r.progress.Broadcast()
 	r.mutex.Unlock()
-	r.socket.Close()
+	r.socket.closeAtOnce()
 	r.closeAttacker()
 }
 

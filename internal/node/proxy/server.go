@@ -44,17 +44,19 @@ type server struct {
 	identities    *persona.Identities
 	scheduler     *hrtimer.Scheduler
 	// workers has at most one queued task for each leg and each outbox.
-	workers   workers.Pool
-	moves     moves
-	standbys  *standby.Node
-	admission admission
-	intake    intake
-	work      workLimiter
-	forecasts forecast.Table
-	metrics   metrics
-	startTime time.Time
-	started   atomic.Bool
-	settings  atomic.Pointer[settings]
+	workers workers.Pool
+	moves   moves
+	// copyQueues has one for short transcripts and one for long ones.
+	copyQueues [2]copyQueue
+	standbys   *standby.Node
+	admission  admission
+	intake     intake
+	work       workLimiter
+	forecasts  forecast.Table
+	metrics    metrics
+	startTime  time.Time
+	started    atomic.Bool
+	settings   atomic.Pointer[settings]
 	// isStopping is set once the listener closes. The sessions may take longer to end.
 	isStopping atomic.Bool
 	// spillBudget counts the spill files of all transcripts.

@@ -90,6 +90,10 @@ func (r *relay) joinConnections() (joined *splice.Splice, detachment *link.Detac
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := r.excludeCheckpoints(); err != nil {
+		return nil, nil, err
+	}
+	defer func() { r.endExclusion(err == nil) }()
 	err = r.socket.Detach(inputSize, func(socket *net.TCPConn) (err error) {
 		joined, err = r.server.splicer.Join(socket, primary.lease.GetTransport().(*net.TCPConn), spliceLog{&r.socket}, func() (err error) {
 			detachment, err = primary.lease.Detach(primary.outputCount, setup, r.recordEncoded)
@@ -103,13 +107,30 @@ func (r *relay) joinConnections() (joined *splice.Splice, detachment *link.Detac
 	return joined, detachment, err
 }
 
-func (r *relay) copySpliceState() (primary leg, inputSize uint64, found bool) {
+// excludeCheckpoints returns once no standby can adopt the session.
+func (r *relay) excludeCheckpoints() error {
+	r.mutex.Lock()
+	r.commits.isExcluded = true
+	r.mutex.Unlock()
+	return r.socket.WaitDurable()
+}
+
+func (r *relay) endExclusion(isSpliced bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.commits.isExcluded = false; isSpliced {
+		r.endReplicationLocked()
+	}
+	r.commitIfDueLocked()
+}
+
+func (r *relay) copySpliceState() (primary *leg, inputSize uint64, found bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if l := r.findSpliceLegLocked(); l != nil {
-		return leg{lease: l.lease, outputCount: l.outputCount}, r.splice.inputSize, true
+		return &leg{lease: l.lease, outputCount: l.outputCount}, r.splice.inputSize, true
 	}
-	return leg{}, 0, false
+	return nil, 0, false
 }
 
 // buildDetachSetup includes what SMTP needs for a later AUTH or STARTTLS.

@@ -42,12 +42,16 @@ func (w *waitCounter) addTick() time.Duration {
 
 // monitorStalls checks the sockets of the connections that wait for the log,
 // until ctx ends. They do not read, and so cannot detect a close themselves.
+// It also makes the commits that no event causes.
 func (s *server) monitorStalls(ctx context.Context) {
 	for sleep.For(ctx, stallCheckInterval) {
 		for key := range s.connections.Range {
 			c := key.(*connection)
 			if duration := max(c.socket.capacityWait.addTick(), c.socket.barrierWait.addTick()); duration > 0 {
 				c.handleStall(duration)
+			}
+			if r := c.relay.Load(); r != nil {
+				r.reviewCommits()
 			}
 		}
 	}

@@ -155,10 +155,7 @@ func (c *connection) getOwnerEpoch() (epoch uint32, isRunning bool) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.owner.isEpochPending { // A switch that had it for this proxy would refuse the successor's claim.
-		return r.owner.epoch - 1, false
-	}
-	return r.owner.epoch, r.owner.phase == ownerRunning
+	return r.owner.epoch, r.owner.phase != ownerInDoubt
 }
 
 // waitForTakeover gives the switches time to notice the end of an earlier process.

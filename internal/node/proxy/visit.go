@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/cluster/control"
@@ -33,8 +32,8 @@ type visitState struct {
 	// isPinPending is set until the owners have accepted pin, the latest request.
 	pin          pinRequest
 	isPinPending bool
-	// requiredVersion is that of the latest write, until its commit.
-	requiredVersion atomic.Uint64
+	// The versions are those of the session's latest delta, of its latest write, and of the latest that is known to be stored.
+	appendedVersion, writtenVersion, storedVersion uint64
 	// slot is that of a full primary. isSlotPending is set until the owners have accepted it.
 	slot          visit.Slot
 	isSlotPending bool
@@ -42,6 +41,8 @@ type visitState struct {
 	mayHaveWritten bool
 	// isDirty is set once this proxy has called visit.Member.MarkDirty for slot.
 	isDirty bool
+	// isMarkWithheld delays that call until a commit has the handoff. A successor without it removes a clean slot.
+	isMarkWithheld bool
 	// hasLapsed is set if the session may have run a command without knowing the visit's state.
 	hasLapsed bool
 	renewer   slotRenewer
@@ -192,7 +193,7 @@ func (r *relay) resumeVisit() {
 	}
 	v := &r.visit
 	r.machine.HandleMove()
-	v.hasLapsed, v.mayHaveWritten = true, !r.machine.IsAnswered()
+	v.hasLapsed, v.mayHaveWritten = true, !r.machine.IsAnswered() || v.isSlotPending && r.machine.MayWriteLater()
 	switch {
 	case r.machine.GetTier() == protocol.Cheap:
 		v.member.Fence(r.owner.epoch)

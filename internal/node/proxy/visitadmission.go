@@ -14,11 +14,18 @@ func (e *effects) RetainLeg(id session.LegID) {
 	l, v := e.legs[id], &e.visit
 	if v.slot, v.isDirty = l.request.Slot, false; v.slot == (visit.Slot{}) {
 		l.lease.Retain()
+		l.isRetained = true
 		v.slot, v.isSlotPending = visit.Slot{Decoy: l.lease.Decoy(), SessionID: e.binding.SessionID, Leg: int(id)}, true
 		v.member.SetSlot(v.slot, e.machine.GetLogVersion())
 	}
 	v.mayHaveWritten = v.mayHaveWritten || e.machine.MayWriteLater()
+	v.isMarkWithheld = e.commits.hasCheckpoint
 	(*relay)(e).markDirtyLocked()
+}
+
+func (r *relay) releaseMarkLocked() {
+	r.visit.isMarkWithheld = false
+	r.markDirtyLocked()
 }
 
 // AdmitOutput implements session.Visit.
@@ -26,7 +33,7 @@ func (e *effects) AdmitOutput() bool {
 	r, v := (*relay)(e), &e.visit
 	status, isFull := v.member.GetStatus(), r.machine.GetTier() == protocol.Full
 	switch {
-	case status.IsFenced:
+	case status.IsFenced, v.isMarkWithheld:
 		return false
 	case !status.HasQuorum && (!isFull || status.IsSplit || status.Slot != v.slot):
 		v.hasLapsed = true
@@ -69,6 +76,9 @@ func (r *relay) announceWriteLocked(input protocol.Message) {
 // Even a reader does once the slot has been written, since it may see a later write of a background job.
 func (r *relay) markDirtyLocked() (isNeeded bool) {
 	v, status := &r.visit, r.visit.member.GetStatus()
+	if v.isMarkWithheld {
+		return true
+	}
 	if !v.mayHaveWritten && !v.isDirty && !status.IsDirty() && !status.HasArchive() {
 		return false
 	}

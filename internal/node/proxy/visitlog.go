@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -34,10 +33,11 @@ func (e *effects) GetStatus() session.VisitStatus {
 // AppendDelta implements session.Visit.
 func (e *effects) AppendDelta(version uint64, delta protocol.Delta, isWrite bool) {
 	member := e.visit.member
-	if member.Append(version, delta); !isWrite {
+	member.Append(version, delta)
+	if e.visit.appendedVersion = version; !isWrite {
 		return
 	}
-	e.visit.requiredVersion.Store(version)
+	e.visit.writtenVersion = version
 	if status := member.GetStatus(); status.IsSplit && !status.IsReunionPrevented() {
 		member.PreventReunion()
 	}
@@ -73,26 +73,6 @@ func (c *connection) readLogEntries(afterVersion, lastVersion uint64) (entries [
 		}
 	}
 	return entries, nil
-}
-
-// committedConn is the attacker's connection, for the relay's outbox. It
-// writes nothing before the commit of the deltas that an output may confirm.
-type committedConn struct {
-	protocol.Conn
-	connection *connection
-}
-
-func (c committedConn) Write(outputs ...protocol.Message) error {
-	v, socket := &c.connection.visit, &c.connection.socket
-	if version := v.requiredVersion.Load(); version > 0 {
-		socket.log.StartFlush()
-		if err := v.member.WaitForVersion(socket.ctx, version); err != nil {
-			socket.Close() // Later batches must not be sent either.
-			return fmt.Errorf("store the visit's writes: %w", err)
-		}
-		v.requiredVersion.CompareAndSwap(version, 0)
-	}
-	return c.Conn.Write(outputs...)
 }
 
 // payloadConn is a leg's connection, for its outbox. It streams the payloads

@@ -104,6 +104,7 @@ func (l *workLimiter) runWork(ctx context.Context, address netip.Addr, work func
 var _ protocol.WorkLimiter = (*connection)(nil)
 
 // RunLimitedWork implements protocol.WorkLimiter.
-func (c *connection) RunLimitedWork(work func() error) error {
-	return c.server.work.runWork(c.socket.ctx, c.getSourceKey(), work)
+func (c *connection) RunLimitedWork(work func() error) (err error) {
+	c.ParkDuring(func() { err = c.server.work.runWork(c.socket.ctx, c.getSourceKey(), work) })
+	return err
 }

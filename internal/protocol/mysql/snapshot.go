@@ -1,7 +1,7 @@
 package mysql
 
 import (
-	"fmt"
+	"errors"
 
 	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/protocol/sqlwire"
@@ -20,7 +20,7 @@ func (c *attackerConn) RestoreSnapshot() error {
 // PrepareSnapshot implements snapshot.Preparer.
 func (c *compressor) PrepareSnapshot(encode func()) error {
 	if c.content.R != nil {
-		return fmt.Errorf("%w: inside a compressed packet", snapshot.ErrBusy)
+		return errors.New("the state inside a compressed packet cannot be serialized")
 	}
 	encode()
 	return nil

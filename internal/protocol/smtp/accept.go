@@ -88,7 +88,6 @@ func (Adapter) BuildTimeoutNotice(binding protocol.Binding) protocol.Message {
 
 func (c *attackerConn) Read() (protocol.Message, error) {
 	if c.awaitsReply {
-		c.awaitsReply = false
 		if err := c.applyReply(); err != nil {
 			return protocol.Message{}, err
 		}
@@ -114,9 +113,10 @@ func (c *attackerConn) Read() (protocol.Message, error) {
 
 // applyReply waits until all exchanges are answered, and enters the mode that
 // the last reply selects.
-func (c *attackerConn) applyReply() error {
-	reply, err := c.waitForReplies()
-	if err != nil {
+func (c *attackerConn) applyReply() (err error) {
+	var reply []byte
+	protocol.ParkDuring(c.host, func() { reply, err = c.waitForReplies() })
+	if c.awaitsReply = false; err != nil {
 		return err
 	}
 	code := ParseReplyCode(reply)

@@ -27,8 +27,7 @@ type adapter struct {
 }
 
 // New returns the SSH adapter. It also implements protocol.Refuser, and its
-// attacker-facing connections implement protocol.FlowController and
-// protocol.Freezer.
+// attacker-facing connections implement protocol.FlowController.
 func New() protocol.Adapter { return &adapter{} }
 
 func (a *adapter) Accept(ctx context.Context, conn net.Conn, host protocol.Host) (protocol.Conn, protocol.Login, error) {

@@ -46,7 +46,8 @@ type serverConn struct {
 	// split one message at a time, since a few keys can recall a long line.
 	stdin        []byte
 	stdinChannel *channel
-	isFrozen     bool
+	// isRestored is set from RestoreSnapshot until the first Read.
+	isRestored bool `snapshot:"-"`
 	// discardedSize is the total Size that discardOutputs was given.
 	discardedSize int
 }
@@ -61,6 +62,10 @@ func newServerConn(conn net.Conn, host protocol.Host, state connectionState) *se
 func (c *serverConn) Read() (protocol.Message, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.isRestored {
+		c.isRestored = false
+		c.scheduleFlush()
+	}
 	for len(c.Inputs) == 0 {
 		switch err := c.processInput(); {
 		case err == nil:
@@ -85,7 +90,7 @@ func (c *serverConn) Close() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, channel := range c.Channels {
-		if !c.isFrozen { // No echo can follow.
+		if !c.isRestored { // No echo can follow.
 			channel.Stdin.Line.Screen.IsUnknown = true
 			c.finishLine(&channel.Stdin)
 		}
@@ -94,10 +99,21 @@ func (c *serverConn) Close() error {
 	return err
 }
 
-func (c *serverConn) processInput() error {
+// waitForConsumption takes the mutex itself.
+func (c *serverConn) waitForConsumption() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for c.UnconsumedSize > maxUnconsumedSize && c.err == nil {
 		c.scheduleFlush()
 		c.changed.Wait()
+	}
+}
+
+func (c *serverConn) processInput() error {
+	if c.UnconsumedSize > maxUnconsumedSize {
+		c.mutex.Unlock()
+		protocol.ParkDuring(c.host, c.waitForConsumption)
+		c.mutex.Lock()
 	}
 	if c.err != nil {
 		return c.err

@@ -29,6 +29,7 @@ type keyExchange struct {
 
 	clientKexInit, serverKexInit []byte
 	groupFields                  wire.Buffer // what a group exchange adds to the exchange hash
+	group                        kex.Group
 	inputKeys                    packet.Keys
 }
 
@@ -153,7 +154,7 @@ func (t *transport) handleGroupRequest(fields *wire.Reader) error {
 	payload := wire.Buffer{wire.KexGexGroup}.AppendMPInt(group.Prime.Bytes()).AppendMPInt(group.Generator.Bytes())
 	t.sendPayload(payload)
 	t.exchange.groupFields = append(wire.Buffer{}.AppendUint32(minBits).AppendUint32(preferredBits).AppendUint32(maxBits), payload[1:]...)
-	t.exchange.method.ComputeSecret = group.ComputeSecret
+	t.exchange.group, t.exchange.method.ComputeSecret = group, group.ComputeSecret
 	t.exchange.expectedType = wire.KexGexInit
 	return nil
 }

@@ -67,7 +67,7 @@ func (c *serverConn) discardOutputs(messages []protocol.Message) error {
 }
 
 func (c *serverConn) waitForBacklog() error {
-	for c.err == nil && !c.isFrozen {
+	for c.err == nil {
 		backlogSize := 0
 		for _, channel := range c.Channels {
 			backlogSize += channel.BacklogSize

@@ -2,27 +2,23 @@ package ssh
 
 import (
 	"fmt"
+	"slices"
 
 	"decoysplice/internal/base/snapshot"
+	"decoysplice/internal/protocol/ssh/kex"
 )
 
 func init() { snapshot.Register(&serverConn{}) }
-
-// SetFrozen implements protocol.Freezer.
-func (c *serverConn) SetFrozen(isFrozen bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.isFrozen = isFrozen
-	c.changed.Broadcast()
-}
 
 // PrepareSnapshot implements snapshot.Preparer.
 func (c *serverConn) PrepareSnapshot(encode func()) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.err != nil || c.exchange != nil || c.hasPendingWork || c.isWriting || c.isFlushScheduled || len(c.unwritten) > 0 {
-		c.scheduleFlush()
-		return fmt.Errorf("%w: SSH key exchange, host key proof or write", snapshot.ErrBusy)
+	switch {
+	case c.err != nil:
+		return fmt.Errorf("the SSH connection has ended: %w", c.err)
+	case c.isWriting:
+		return snapshot.ErrBusy
 	}
 	encode()
 	return nil
@@ -30,6 +26,24 @@ func (c *serverConn) PrepareSnapshot(encode func()) error {
 
 // RestoreSnapshot implements snapshot.Restorer.
 func (c *serverConn) RestoreSnapshot() error {
-	c.changed.L, c.refillOutput, c.isFrozen = &c.mutex, c.sendBacklogs, false
+	c.changed.L, c.refillOutput, c.isRestored = &c.mutex, c.sendBacklogs, true
+	if len(c.unwritten) > 0 {
+		c.writeBuffer = new([]byte)
+	}
+	if c.exchange != nil && c.exchange.method.Name != "" {
+		return c.exchange.restoreMethod()
+	}
+	return nil
+}
+
+// restoreMethod sets the functions of the negotiated method.
+func (x *keyExchange) restoreMethod() error {
+	index := slices.IndexFunc(kex.Methods, func(known kex.Method) bool { return known.Name == x.method.Name })
+	if index < 0 {
+		return fmt.Errorf("unknown key exchange method %q", x.method.Name)
+	}
+	if x.method = kex.Methods[index]; x.group.Prime != nil {
+		x.method.ComputeSecret = x.group.ComputeSecret
+	}
 	return nil
 }

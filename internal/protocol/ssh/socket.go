@@ -44,7 +44,7 @@ type socket struct {
 	unwritten        []byte
 	writeBuffer      *[]byte `snapshot:"-"` // the pool entry of unwritten
 	isWriting        bool
-	isFlushScheduled bool
+	isFlushScheduled bool `snapshot:"-"`
 	// refillOutput adds the data that maxBatchSize held back.
 	refillOutput func() `snapshot:"-"`
 }

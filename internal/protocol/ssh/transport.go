@@ -46,8 +46,10 @@ type transport struct {
 	deferred      wire.Buffer    // payloads, as strings, that wait for our NEWKEYS
 	// keyOptions are those of the key that has logged in.
 	keyOptions keyOptions
-	// hasPendingWork is set while runLimitedWork holds a received message.
-	hasPendingWork bool `snapshot:"-"`
+	// lastPayload is that of the packet that was received last, until the next is.
+	lastPayload []byte `snapshot:"-"`
+	// pendingPayload is lastPayload during runLimitedWork. A restored transport receives it again.
+	pendingPayload []byte
 }
 
 // startPacket returns a buffer to which the caller appends the fields of a
@@ -145,6 +147,9 @@ func (t *transport) receivePayload() ([]byte, error) {
 	if len(t.deferred) > maxDeferredSize {
 		return nil, fmt.Errorf("replies during a key exchange exceed %d bytes", maxDeferredSize)
 	}
+	if t.lastPayload, t.pendingPayload = t.pendingPayload, nil; t.lastPayload != nil {
+		return t.lastPayload, nil
+	}
 	for t.lastSequence = t.input.Sequence; ; {
 		payload, size, err := t.input.OpenPacket(t.unread)
 		if err != nil {
@@ -159,6 +164,7 @@ func (t *transport) receivePayload() ([]byte, error) {
 				t.input.Sequence = 0 // sshd does so even if it then rejects the message.
 			}
 			t.DataSize += uint64(len(ExtractChannelData(payload)))
+			t.lastPayload = payload
 			return payload, nil
 		}
 		if err := t.fillInput(size); err != nil {

@@ -39,7 +39,7 @@ func TestRepeatablePublicKeyWorkWaitsForTheLimiter(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startSession(t)
-			host := limitingHost{s.host, make(chan struct{}), make(chan struct{})}
+			host := &limitingHost{s.host, make(chan struct{}), make(chan struct{})}
 			s.server.host = host
 			runAsync(s.consumeInputs)
 			// The reply to an earlier request does not wait.
@@ -54,10 +54,15 @@ func TestRepeatablePublicKeyWorkWaitsForTheLimiter(t *testing.T) {
 				t.Fatalf("the request was answered without the limiter; error %v", err)
 			}
 			testenv.RequireNoError(t, s.server.Write())
-			if err := s.server.PrepareSnapshot(func() {}); !errors.Is(err, snapshot.ErrBusy) {
-				t.Errorf("a snapshot without the pending request has the error %v, expected ErrBusy", err)
-			}
-			close(host.granted)
+			// A copy answers the request, which the original has consumed, while that still waits.
+			var restored *serverConn
+			encoded, err := snapshot.Encode(&s.server, protocol.NameExternals(s.server.conn, host))
+			testenv.RequireNoError(t, errors.Join(err, snapshot.Decode(encoded, &restored, protocol.NameExternals(s.server.conn, s.host))))
+			runAsync(func() error {
+				_, err := restored.Read()
+				return err
+			})
+			defer close(host.granted)
 			testenv.RequireNoError(t, <-replied)
 		})
 	}

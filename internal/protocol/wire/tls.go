@@ -110,7 +110,7 @@ func (s *tlsServer) Close() error {
 func (s *tlsServer) PrepareSnapshot(encode func()) error {
 	switch s.getStream().(type) {
 	case nil:
-		return fmt.Errorf("%w: TLS handshake", snapshot.ErrBusy)
+		return errors.New("the state of a TLS handshake cannot be serialized")
 	case *tls.Conn:
 		return errors.New("the state of TLS with a CBC cipher suite cannot be serialized")
 	}

@@ -223,14 +223,19 @@ func (t *Transcript) readEntry(offset int64) (*tailEntry, error) {
 	if err := t.readAt(encoded, offset+headerSize); err != nil {
 		return nil, err
 	}
+	entry, err := decodeEntry(header, encoded)
+	return &tailEntry{Entry: entry, endOffset: offset + headerSize + int64(len(encoded))}, err
+}
+
+func decodeEntry(header [headerSize]byte, encoded []byte) (Entry, error) {
 	message, err := protocol.DecodeMessage(encoded)
-	return &tailEntry{Entry: Entry{
+	return Entry{
 		Direction: protocol.Direction(header[4]),
 		Isolated:  header[5] == 1,
 		Time:      time.Duration(binary.LittleEndian.Uint64(header[6:])),
 		Debt:      time.Duration(binary.LittleEndian.Uint64(header[14:])),
 		Message:   message,
-	}, endOffset: offset + headerSize + int64(len(encoded))}, err
+	}, err
 }
 
 func (t *Transcript) readAt(buffer []byte, offset int64) error {

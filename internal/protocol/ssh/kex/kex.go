@@ -21,11 +21,11 @@ const GroupExchange = "diffie-hellman-group-exchange-sha256"
 // Method is a key agreement method.
 type Method struct {
 	Name    string
-	NewHash func() hash.Hash
+	NewHash func() hash.Hash `snapshot:"-"`
 	// ComputeSecret answers the client's public value. The secret is encoded as
 	// the exchange hash requires. It is nil for GroupExchange: use the method
 	// of the group that SelectGroup returns.
-	ComputeSecret agreement
+	ComputeSecret agreement `snapshot:"-"`
 }
 
 type agreement = func(clientValue []byte) (serverValue, secret []byte, err error)

@@ -22,7 +22,7 @@ type Cipher struct {
 	// IsAEAD is true if the cipher needs no MAC.
 	IsAEAD        bool
 	blockSize     int
-	newProtection func(*State) (protection, error)
+	newProtection func(*State) (protection, error) `snapshot:"-"`
 }
 
 // Ciphers lists the ciphers in OpenSSH's order of preference.
@@ -40,7 +40,7 @@ type MAC struct {
 	Name    string
 	KeySize int
 	tagSize int
-	newHash func() hash.Hash // nil for UMAC
+	newHash func() hash.Hash `snapshot:"-"` // nil for UMAC
 }
 
 // MACs lists the MACs in OpenSSH's order of preference.

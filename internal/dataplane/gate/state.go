@@ -1,0 +1,118 @@
+package gate
+
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/dataplane/rawtcp"
+)
+
+// ErrClosing reports a connection that either side has begun to close, or that is detached.
+var ErrClosing = errors.New("the connection is closing")
+
+// silencedFlags are dropped while another gate may continue a connection.
+const silencedFlags = rawtcp.FIN | rawtcp.RST
+
+// Chunk is a part of a stream. Its bytes never change.
+type Chunk struct {
+	Data []byte `snapshot:",immutable"`
+}
+
+func joinChunks(chunks []Chunk) (joined []byte) {
+	for _, chunk := range chunks {
+		joined = append(joined, chunk.Data...)
+	}
+	return joined
+}
+
+// unreadInput has copies of the logged bytes that Read has not returned. The first
+// restoredSize of them are not in the socket.
+type unreadInput struct {
+	chunks []Chunk
+	// skippedSize is the part of the first chunk that was read.
+	skippedSize, restoredSize int
+}
+
+func (u *unreadInput) discardBytes(size int) {
+	for u.skippedSize += size; len(u.chunks) > 0 && u.skippedSize >= len(u.chunks[0].Data); {
+		u.skippedSize -= len(u.chunks[0].Data)
+		u.chunks[0], u.chunks = Chunk{}, u.chunks[1:]
+	}
+}
+
+func (u *unreadInput) takeRestored(buffer []byte) int {
+	length := copy(buffer, u.chunks[0].Data[u.skippedSize:])
+	u.restoredSize -= length
+	u.discardBytes(length)
+	return length
+}
+
+// State is a connection that may continue on another gate.
+type State struct {
+	rawtcp.State
+	// Unread, without its first SkippedSize bytes, is logged and precedes ReceiveSequence.
+	Unread      []Chunk
+	SkippedSize int
+	// Output starts at SendSequence. The peer may have any part of it.
+	Output []Chunk
+}
+
+// CountUnacknowledged returns the number of written bytes that the peer has not acknowledged.
+func (c *Conn) CountUnacknowledged() (count int, _ error) {
+	err := rawtcp.Control(c.raw, func(fd int) error {
+		size, err := unix.IoctlGetUint32(fd, unix.SIOCOUTQ)
+		count = int(size)
+		return err
+	})
+	return count, err
+}
+
+// CopyState calls use with the connection's state, while no byte is read or logged. output holds
+// the bytes from number outputOffset on. From then on, the peer does not notice if the process ends before Close.
+func (c *Conn) CopyState(output []Chunk, outputOffset uint64, use func(State)) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed || c.isComplete || c.isDetached.Load() {
+		return ErrClosing
+	}
+	if c.first.Time.IsZero() {
+		if err := rawtcp.Control(c.raw, c.first.ReadClock); err != nil {
+			return err
+		}
+	}
+	c.silenceCloseLocked()
+	state := State{State: c.first, Unread: c.unread.chunks, SkippedSize: c.unread.skippedSize, Output: output}
+	state.SendSequence += uint32(outputOffset)
+	state.ReceiveSequence += uint32(c.loggedCount)
+	use(state)
+	return nil
+}
+
+// silenceCloseLocked also frees the tuple at once, since the connection may return.
+func (c *Conn) silenceCloseLocked() {
+	if !c.isSilenced && !c.isClosed {
+		c.isSilenced = true
+		c.flow.state.dropSegments(silencedFlags)
+		_ = c.socket.SetLinger(0) // It fails only for a closed socket.
+	}
+}
+
+// permitCloseLocked lets a FIN or reset leave, since no result of CopyState will be restored.
+func (c *Conn) permitCloseLocked() {
+	if !c.isSilenced || c.isAbandoned || c.isClosed {
+		return
+	}
+	c.isSilenced = false
+	if c.flow.state.dropSegments(0); !c.resetsOnClose.Load() {
+		_ = c.socket.SetLinger(-1) // It fails only for a closed socket.
+	}
+}
+
+// Abandon precedes the Close of a connection that may continue on another gate.
+func (c *Conn) Abandon() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.silenceCloseLocked()
+	c.isAbandoned = true
+}

@@ -1,0 +1,63 @@
+package proxy
+
+import (
+	"log/slog"
+	"sync"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/node/proxy/standby"
+)
+
+// largeLogSize is the size of a transcript whose session must not delay the others' repair.
+const largeLogSize = 256 << 10
+
+// copyQueue collects the sessions for the next request to the capture nodes while one is under way.
+type copyQueue struct {
+	mutex    sync.Mutex
+	sessions []record.SessionID
+	done     chan struct{}
+	// requestMutex is held during a request.
+	requestMutex sync.Mutex
+}
+
+// restoreCopies gives the earlier records of a session a second copy, if one was lost with its
+// proxy's machine. It closes the result afterwards.
+func (s *server) restoreCopies(a *restoredSession) <-chan struct{} {
+	if a.adoption.Cause == standby.CauseDrain {
+		return nil
+	}
+	q := &s.copyQueues[min(a.state.transcriptSize/largeLogSize, 1)]
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.sessions = append(q.sessions, a.getSessionID()); len(q.sessions) == 1 {
+		q.done = make(chan struct{})
+		go s.requestCopies(q)
+	}
+	return q.done
+}
+
+func (s *server) requestCopies(q *copyQueue) {
+	q.requestMutex.Lock()
+	defer q.requestMutex.Unlock()
+	q.mutex.Lock()
+	sessions, done := q.sessions, q.done
+	q.sessions = nil
+	q.mutex.Unlock()
+	defer close(done)
+	if err := s.capture.ReplicateSessions(s.moves.ctx, s.settings.Load().deployment.Captures, sessions); err != nil {
+		slog.Warn("sessions continue without the copies on several capture machines", "error", err)
+	}
+}
+
+// waitForCopies counts as a wait for the log, and so has the same timeouts. restored may be nil.
+func (c *capturedConn) waitForCopies(restored <-chan struct{}) {
+	if restored == nil {
+		return
+	}
+	c.barrierWait.beginWait()
+	defer c.barrierWait.endWait()
+	select {
+	case <-restored:
+	case <-c.ctx.Done():
+	}
+}

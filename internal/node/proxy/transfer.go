@@ -1,0 +1,150 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+	"time"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/node/proxy/standby"
+)
+
+// restTimeout bounds the wait of a transfer for its last checkpoint.
+const restTimeout = time.Second
+
+// ownerPhase says whether a relay may act on its session.
+type ownerPhase int
+
+const (
+	ownerRunning ownerPhase = iota
+	// ownerActivating makes events wait for the machine that replaces a dormant one.
+	ownerActivating
+	// ownerInDoubt makes events and commits wait, since another proxy may have the session.
+	ownerInDoubt
+)
+
+// ownership is guarded by the relay's mutex.
+type ownership struct {
+	// epoch is immutable. The switch, the agents and the readers of the log each ignore an owner with an older one.
+	epoch uint32
+	phase ownerPhase
+	// injections is locked from before the last checkpoint of a transfer until its outcome.
+	injections sync.RWMutex
+}
+
+// transferState is guarded by the relay's mutex.
+type transferState struct {
+	// isPlanned gives the standby even a long transcript.
+	isPlanned bool
+	// confirmed, if not nil, makes the next commit the last one, and gets its outcome.
+	confirmed chan error
+}
+
+func (r *relay) waitUntilRunningLocked() {
+	for r.owner.phase != ownerRunning && r.closeReason == "" {
+		r.progress.Wait()
+	}
+}
+
+// transferSession is a takeover on request. After an error, the session continues here.
+func (r *relay) transferSession(ctx context.Context) error {
+	defer r.recoverPanic()
+	session := r.planTransfer()
+	if session == nil {
+		return errors.New("the session is closing")
+	}
+	if !session.PrepareTransfer() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		return errors.Join(standby.ErrNoStandby, r.commits.lastErr)
+	}
+	if !r.owner.injections.TryLock() {
+		return errNotAtRest
+	}
+	defer r.owner.injections.Unlock()
+	err := r.makeLastCommit(ctx)
+	if err == nil {
+		err = session.Transfer()
+	}
+	if err == nil {
+		r.dropSession()
+	}
+	return r.endTransfer(err)
+}
+
+func (r *relay) planTransfer() *standby.Session {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if k := &r.commits; !k.transfer.isPlanned {
+		k.transfer.isPlanned, k.isEager = true, true
+		r.socket.queue.isCommitDue.Store(true)
+		r.commitIfDueLocked()
+	}
+	return r.commits.session
+}
+
+// makeLastCommit leaves the session in ownerInDoubt if it succeeds.
+func (r *relay) makeLastCommit(ctx context.Context) error {
+	confirmed := make(chan error, 1)
+	r.mutex.Lock()
+	r.commits.transfer.confirmed, r.commits.encoder.switchAddress = confirmed, netip.Addr{}
+	r.socket.queue.isCommitDue.Store(true)
+	r.commitIfDueLocked()
+	r.mutex.Unlock()
+	ctx, cancel := context.WithTimeoutCause(ctx, restTimeout, errNotAtRest)
+	defer cancel()
+	select {
+	case err := <-confirmed:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// joinTransferLocked makes next the last commit, if a transfer waits for one.
+func (r *relay) joinTransferLocked(next *pendingCommit) {
+	k := &r.commits
+	switch confirmed := k.transfer.confirmed; {
+	case confirmed == nil:
+	case next.buffers == nil:
+		confirmed <- fmt.Errorf("the session cannot move: %w", k.lastErr)
+	default:
+		next.confirmed, r.owner.phase = confirmed, ownerInDoubt
+	}
+	k.transfer.confirmed = nil
+}
+
+func (r *relay) endTransfer(err error) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.commits.transfer.confirmed = nil
+	if r.owner.phase == ownerInDoubt {
+		r.owner.phase = ownerRunning
+		r.stepLocked(func(time.Duration) {})
+	}
+	return err
+}
+
+// dropSession ends a session that has another owner, without a record. That owner may
+// not have reached the agents yet, so the decoys wait for it for one grace period.
+func (c *connection) dropSession() {
+	c.keepsLeases.Store(true)
+	c.abandonSession()
+}
+
+func (c *connection) abandonSession() {
+	c.hasMoved.Store(true)
+	c.socket.abandon()
+	if r := c.socket.committer.Load(); r != nil {
+		r.commits.markEnded()
+	}
+	c.abortSession(errors.New("moved"))
+}
+
+func (c *connection) getSessionID() record.SessionID {
+	id, _ := record.Parse(c.binding.SessionID) // A connection has a valid one.
+	return id
+}
