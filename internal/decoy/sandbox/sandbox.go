@@ -67,7 +67,7 @@ type instance struct {
 	sshdSockets []uint64
 	// guestContext ends when the guest has exited.
 	guestContext context.Context
-	// schedulingMutex orders the changes of isYielding and of the guest's CPUs.
+	// schedulingMutex orders the changes of isYielding.
 	schedulingMutex sync.Mutex
 	isYielding      atomic.Bool
 	closeOnce       sync.Once
@@ -154,7 +154,7 @@ func (s *Sandbox) boot(ctx context.Context, reportExit context.CancelCauseFunc, 
 	}
 	defer unix.Close(remote)
 	go func() {
-		s.processes.receiveExits(exitPipe)
+		s.processes.receiveExits(exitPipe.getFile())
 		reportExit(errGuestExited)
 	}()
 	boot := &control.Boot{Skeleton: s.options.Layout.ListSkeleton(), ListensForSSH: s.options.SSHBanner != "", Limits: s.options.Limits, SingleID: !HasIDRanges()}

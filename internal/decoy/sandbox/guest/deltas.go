@@ -49,16 +49,18 @@ func (g *guest) ensureChecker(sessionNumber int) (*filestate.Checker, error) {
 }
 
 // takeDeltas answers control.TakeDeltas.
-func (g *guest) takeDeltas(request *control.TakeDeltas, file int) error {
+func (g *guest) takeDeltas(request *control.TakeDeltas, descriptors []int) error {
 	checker, err := g.ensureChecker(request.SessionNumber)
 	if err != nil {
 		return err
 	}
-	batch, err := unix.Mmap(file, 0, request.Size, unix.PROT_READ, unix.MAP_SHARED|unix.MAP_POPULATE)
-	if err != nil {
-		return os.NewSyscallError("mmap", err)
+	batch := []byte(request.Batch)
+	if len(batch) == 0 {
+		if batch, err = unix.Mmap(descriptors[0], 0, request.FileSize, unix.PROT_READ, unix.MAP_SHARED|unix.MAP_POPULATE); err != nil {
+			return os.NewSyscallError("mmap", err)
+		}
+		defer func() { _ = unix.Munmap(batch) }() // the mapping exists
 	}
-	defer func() { _ = unix.Munmap(batch) }() // the mapping exists
 	err = control.ReadDeltas(batch, func(encoded, payload []byte) error {
 		operations, err := statedelta.Decode(encoded)
 		if err == nil && !request.IsExpected {
@@ -90,6 +92,9 @@ func (g *guest) applyOperation(o statedelta.Operation, host string, checker *fil
 		login := control.LoginRecord{Type: control.RecordLogin, PID: firstPID + int(uint64(o.StartTime.Unix())%pidCount), Line: "pts/0", User: o.User, Host: host, Time: int(o.StartTime.Unix())}
 		logout := control.LoginRecord{Type: control.RecordLogout, PID: login.PID, Line: login.Line, Time: int(o.EndTime.Unix())}
 		_ = appendUntrusted("/var/log/wtmp", append(login.Encode(), logout.Encode()...)) // sshd ignores a failure too
+		return nil
+	case statedelta.AddJob:
+		_ = g.resumeJob(o) // The visit may have removed the program, and its files matter more.
 		return nil
 	default:
 		return g.deltas.tree.ApplyOperation(o)
