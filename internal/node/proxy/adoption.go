@@ -198,7 +198,7 @@ func (a *restoredSession) runSession(reportTracked func()) {
 	legs := r.resumeLegs(a.conversation.legs, hasTranscript)
 	c.socket.waitForCopies(copiesRestored)
 	r.continueSession(legs, hasTranscript, a.conversation.promotionEpoch)
-	*a = restoredSession{}
+	a.adoption, a.state, a.conversation = standby.Adoption{}, checkpoint{}, conversation{}
 	reason = c.runRelay(r)
 }
 

@@ -3,13 +3,18 @@ package proxy
 import (
 	"log/slog"
 	"sync"
+	"time"
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/node/proxy/standby"
 )
 
-// largeLogSize is the size of a transcript whose session must not delay the others' repair.
-const largeLogSize = 256 << 10
+const (
+	// largeLogSize is the size of a transcript whose session must not delay the others' repair.
+	largeLogSize = 256 << 10
+	// copyTimeout ends the wait while two capture machines are silent. The background repair makes the copies then.
+	copyTimeout = 3 * time.Second
+)
 
 // copyQueue collects the sessions for the next request to the capture nodes while one is under way.
 type copyQueue struct {
@@ -49,15 +54,14 @@ func (s *server) requestCopies(q *copyQueue) {
 	}
 }
 
-// waitForCopies counts as a wait for the log, and so has the same timeouts. restored may be nil.
+// waitForCopies takes a result of restoreCopies.
 func (c *capturedConn) waitForCopies(restored <-chan struct{}) {
 	if restored == nil {
 		return
 	}
-	c.barrierWait.beginWait()
-	defer c.barrierWait.endWait()
 	select {
 	case <-restored:
+	case <-time.After(copyTimeout):
 	case <-c.ctx.Done():
 	}
 }
