@@ -13,9 +13,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"
@@ -246,4 +250,65 @@ func TestIdleSessionsSurviveTheLossOfThreeProxiesInARow(t *testing.T) {
 	}
 	incrementAround(clients, "the last handoff", func() { escalateClients(clients[:len(clients)/2]) })
 	c.expectWholeSessions(t, len(clients), len(clients))
+}
+
+// countWithoutPause makes each client send increments back to back. The result stops that.
+func countWithoutPause(t *testing.T, clients []*movingClient) (stop func() (longest time.Duration)) {
+	var load errgroup.Group
+	var isStopped atomic.Bool
+	delays := make([]time.Duration, len(clients))
+	for index, client := range clients {
+		load.Go(func() error {
+			for isLast := false; !isLast; time.Sleep(2 * time.Millisecond) {
+				isLast = isStopped.Load()
+				start := time.Now()
+				_, writeErr := io.WriteString(client.stdin, client.increment+"\n")
+				line, err := client.stdout.ReadString('\n')
+				client.count++
+				if expected := fmt.Sprint(client.count, " ", client.randomValue); strings.TrimSpace(line) != strings.TrimSpace(expected) {
+					return fmt.Errorf("%s client %d printed %q, expected %q: %w", client.Protocol, index, line, expected, errors.Join(writeErr, err))
+				}
+				delays[index] = max(delays[index], time.Since(start))
+			}
+			return nil
+		})
+	}
+	return func() time.Duration {
+		isStopped.Store(true)
+		testenv.RequireNoError(t, load.Wait())
+		return slices.Max(delays)
+	}
+}
+
+// The SSH clients rekey after 256 bytes, and each of their commands is a vote.
+func TestBusySessionsSurviveTheirProxy(t *testing.T) {
+	t.Parallel()
+	for _, mode := range []config.GateMode{config.GateEBPF, config.GateNFQueue} {
+		t.Run(string(mode), func(t *testing.T) {
+			t.Parallel()
+			c, clients := startMovingCluster(t, lab.Options{ProxyCount: 2, Sessions: config.Sessions{AckGate: mode}})
+			finishTransfers := c.startTransfers(t)
+			for round, fault := range [][2]lab.Action{{"kill", "restart"}, {"pause", "resume"}, {"partition", "heal"}} {
+				name, successor := fmt.Sprint("proxy-", 1+round%2), fmt.Sprint("proxy-", 2-round%2)
+				testenv.WaitUntil(t, "all sessions have a checkpoint", func() bool {
+					return c.readGauge(t, name, "sessions_checkpointed") >= c.readGauge(t, name, "sessions_active")
+				})
+				stopLoad := countWithoutPause(t, clients)
+				adoptionCount := c.readGauge(t, successor, "sessions_adopted_total")
+				testenv.RequireNoError(t, c.InjectFault(fault[0], name))
+				testenv.WaitUntil(t, successor+" has adopted the sessions", func() bool {
+					return c.readGauge(t, successor, "sessions_adopted_total") >= adoptionCount+len(clients)
+				})
+				t.Logf("%s: the longest exchange took %s", fault[0], stopLoad().Round(time.Millisecond))
+				incrementAround(clients, fmt.Sprint(fault[1], " ", name), func() {
+					testenv.RequireNoError(t, c.InjectFault(fault[1], name))
+					c.RunCLI(t, "health", "--wait", "1m")
+					testenv.WaitUntil(t, name+" has no session", func() bool { return c.readGauge(t, name, "sessions_active") == 0 })
+				})
+			}
+			incrementAround(clients, "the last handoff", func() { escalateClients(clients[:len(clients)/2]) })
+			c.expectWholeSessions(t, len(clients)+4, len(clients)+2)
+			finishTransfers()
+		})
+	}
 }

@@ -33,16 +33,24 @@ var promotionCrashPoints = []crashPoint{
 	{"new primary has answered", "commit.* deliver.* deliver"},
 }
 
+var heldTriggerCrashPoints = []crashPoint{
+	{"trigger received", "HandoffBegin"},
+	{"trigger held", "HandoffBegin open"},
+	{"follower leased", "HandoffBegin open send"},
+	{"follower replaying", "HandoffBegin open send send"},
+}
+
+var voteCrashPoints = []crashPoint{
+	{"primary has the input", "send open"},
+	{"voter leased", "open open send"},
+	{"voters replaying", "open open( send){3}"},
+	{"vote decided", "Vote"},
+}
+
 func TestProxyDeathInEachHandoffState(t *testing.T) {
 	t.Parallel()
-	testCrashPoints(t, config.Sessions{}, trigger, append([]crashPoint{
-		{"first primary leased", "Attach"},
-		{"greeting sent", "Attach deliver send"},
-		{"trigger received", "HandoffBegin"},
-		{"trigger held", "HandoffBegin open"},
-		{"follower leased", "HandoffBegin open send"},
-		{"follower replaying", "HandoffBegin open send send"},
-	}, promotionCrashPoints...))
+	first := []crashPoint{{"first primary leased", "Attach"}, {"greeting sent", "Attach deliver send"}}
+	testCrashPoints(t, config.Sessions{}, trigger, slices.Concat(first, heldTriggerCrashPoints, promotionCrashPoints))
 }
 
 func TestProxyDeathWithSpeculativeFollower(t *testing.T) {
@@ -56,12 +64,7 @@ func TestProxyDeathWithSpeculativeFollower(t *testing.T) {
 
 func TestProxyDeathInEachVoteState(t *testing.T) {
 	t.Parallel()
-	testCrashPoints(t, config.Sessions{}, risky, append([]crashPoint{
-		{"primary has the input", "send open"},
-		{"voter leased", "open open send"},
-		{"voters replaying", "open open( send){3}"},
-		{"vote decided", "Vote"},
-	}, promotionCrashPoints...))
+	testCrashPoints(t, config.Sessions{}, risky, slices.Concat(voteCrashPoints, promotionCrashPoints))
 }
 
 func testCrashPoints(t *testing.T, sessions config.Sessions, subject exchange, points []crashPoint) {

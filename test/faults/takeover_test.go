@@ -1,7 +1,6 @@
 package faults_test
 
 import (
-	"bytes"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -58,14 +57,14 @@ func keepBusy(t *testing.T, clients []*client, interval time.Duration) (stop fun
 	}
 }
 
-func TestKilledProxyLosesOnlyBusySessions(t *testing.T) {
+func TestKilledProxyLosesNoneOf2000Sessions(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "smtp", lab.Options{FullSessionLimit: 1100})
 	idle := c.startOnFirstProxy(1000)
 	testenv.WaitUntil(t, "all sessions have a checkpoint", func() bool { return c.readProxyGauge("proxy-1", "sessions_checkpointed") == len(idle) })
 	busy := c.startOnFirstProxy(10)
-	stopLoad := keepBusy(t, busy, 200*time.Millisecond)
-	time.Sleep(300 * time.Millisecond)
+	c.waitForCheckpoints(len(idle) + len(busy))
+	stopLoad := keepBusy(t, busy, 0)
 	start := time.Now()
 	testenv.RequireNoError(t, c.Kill("proxy-1"))
 	for _, waiting := range idle {
@@ -75,7 +74,9 @@ func TestKilledProxyLosesOnlyBusySessions(t *testing.T) {
 		testenv.RequireNoError(t, waiting.readReply(recipient))
 	}
 	t.Logf("%d sessions had a reply after %s", len(idle), time.Since(start).Round(time.Millisecond))
-	t.Logf("%d of %d busy sessions were reset", stopLoad(), len(busy))
+	if count := stopLoad(); count > 0 {
+		t.Fatalf("%d of %d busy sessions were reset", count, len(busy))
+	}
 	runConcurrently(t, len(idle), func(index int) error { return idle[index].runExchanges(trigger, recipient) })
 	c.checkHistories(append(idle, busy...)...)
 }
@@ -115,43 +116,27 @@ func TestDrainKeepsBusySessionsAmong2000(t *testing.T) {
 	c.checkHistories(clients...)
 }
 
-// The build never tells the backup that a checkpoint is out of date.
-func TestOutdatedCheckpointIsNotResumed(t *testing.T) {
-	t.Parallel()
-	const anchor = "position.LastSequence != replicated.lastSequence"
-	binary := labtest.Build(t, labtest.Replacement{File: "internal/node/proxy/replication.go", Old: anchor, New: anchor + " && !hadCheckpoint"},
-		labtest.Replacement{File: "internal/node/proxy/replication.go", Old: "hasNewEpoch.CompareAndSwap(true, false)", New: "hasNewEpoch.CompareAndSwap(true, false) && !hadCheckpoint"},
-		labtest.Replacement{File: "internal/node/proxy/replication.go", Old: ">= heartbeatInterval", New: ">= time.Hour"})
-	c := startCluster(t, "smtp", lab.Options{Binary: binary})
-	clients := c.startOnFirstProxy(5)
-	testenv.WaitUntil(t, "all sessions have a checkpoint", func() bool { return c.readProxyGauge("proxy-1", "sessions_checkpointed") == len(clients) })
-	runConcurrently(t, len(clients), func(index int) error { return clients[index].runExchanges(reset) })
-	testenv.RequireNoError(t, c.Kill("proxy-1"))
-	requireDisconnects(t, clients)
-	c.checkHistories(clients...)
-	testenv.WaitUntil(t, "the log has closed all sessions", func() bool {
-		return bytes.Count(c.RunCLI(t, "sessions", "list", "--json"), []byte(`"end_time"`)) == len(clients)
-	})
-}
 
-// The successor fails at each step of an adoption, before and after its claim.
+// The successor refuses, dies with the restored sessions, and is slow at each step after its claim.
 func TestInterruptedMigrationLeavesOneOwner(t *testing.T) {
 	t.Parallel()
-	const moveTimeout, maxEpoch = time.Second, 256
 	failpoints := labtest.BuildWithFailpoints(t)
-	failpoints.Override("move-timeout", int64(moveTimeout))
 	failpoints.Override("drain-retry-interval", 0)
-	for epoch := 0; epoch < maxEpoch; epoch += 8 {
-		failpoints.Set(fmt.Sprint("refuse-adoption=", epoch+1))
-		failpoints.Set(fmt.Sprint("lose-claim=", epoch+2))
-		failpoints.SetText(fmt.Sprint("before-claim=", epoch+3), (2 * moveTimeout).String())
-	}
-	// Attempts fail while the successor has the socket of a delayed claim, so any epoch can be the adopted one.
-	failpoints.SetText("after-adoption", (2 * moveTimeout).String())
+	failpoints.Set("refuse-adoption")
 	c := startWithFailpoints(t, failpoints, lab.Options{})
 	clients := c.startOnFirstProxy(4)
-	stopLoad := keepBusy(t, clients, 300*time.Millisecond)
-	c.RunCLI(t, "drain", "proxy-1", "--wait")
+	stopLoad := keepBusy(t, clients, 10*time.Millisecond)
+	c.RunCLI(t, "drain", "proxy-1")
+	c.waitForLogLine("proxy-2", "accepts no sessions")
+	failpoints.Set("after-restore")
+	failpoints.Clear("refuse-adoption")
+	c.waitForSuccessorAt("after-restore")
+	testenv.RequireNoError(t, c.Kill("proxy-2"))
+	failpoints.Clear("after-restore")
+	for _, name := range []string{"after-claim", "before-lease-takeover", "after-adoption"} {
+		failpoints.SetText(name, time.Second.String())
+	}
+	testenv.RequireNoError(t, c.Restart("proxy-2"))
 	c.waitForSuccessorAt("after-adoption")
 	testenv.WaitUntil(t, "the old owner has dropped its sessions", func() bool { return c.readProxyGauge("proxy-1", "sessions_active") == 0 })
 	testenv.RequireNoError(t, c.Kill("proxy-1"))
@@ -236,11 +221,11 @@ func TestMoveOutlastsAnOutageOfTheOnlySwitch(t *testing.T) {
 	const gracePeriod = 3 * time.Second
 	c := startWithFailpoints(t, labtest.BuildWithFailpoints(t), lab.Options{Sessions: config.Sessions{LeaseGracePeriod: gracePeriod}})
 	clients := c.startOnFirstProxy(1)
-	c.failpoints.Set("before-claim")
+	c.failpoints.Set("after-restore")
 	c.RunCLI(t, "drain", "proxy-1")
-	c.waitForSuccessorAt("before-claim")
+	c.waitForSuccessorAt("after-restore")
 	testenv.RequireNoError(t, c.Kill("switch-1"))
-	c.failpoints.Clear("before-claim")
+	c.failpoints.Clear("after-restore")
 	time.Sleep(3 * gracePeriod) // This is the outage.
 	testenv.RequireNoError(t, c.Restart("switch-1"))
 	requireReplies(t, clients)

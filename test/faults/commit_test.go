@@ -1,0 +1,130 @@
+package faults_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/lab"
+	"decoysplice/internal/lab/labtest"
+)
+
+func TestSessionSurvivesItsProxyInEachHandoffState(t *testing.T) {
+	t.Parallel()
+	testTakeoverPoints(t, trigger, slices.Concat(heldTriggerCrashPoints, promotionCrashPoints))
+}
+
+func TestSessionSurvivesItsProxyInEachVoteState(t *testing.T) {
+	t.Parallel()
+	testTakeoverPoints(t, risky, slices.Concat(voteCrashPoints, promotionCrashPoints))
+}
+
+// testTakeoverPoints kills the owner at each point, and requires the replies of a session without a fault.
+func testTakeoverPoints(t *testing.T, subject exchange, points []crashPoint) {
+	c := startWithFailpoints(t, labtest.BuildWithFailpoints(t), lab.Options{Sessions: shortGracePeriod})
+	for _, point := range points {
+		// A session whose first primary is clean has no promotion by vote.
+		testenv.WaitUntil(t, "a session reaches the state: "+point.state, func() bool {
+			c.RunCLI(t, "drain", "proxy-2", "--wait")
+			interrupted := c.startSession(sender, recipient)
+			defer interrupted.Close()
+			c.RunCLI(t, "drain", "proxy-2", "--undo")
+			c.waitForCheckpoints(1)
+			adoptionCount := c.readProxyGauge("proxy-2", "sessions_adopted_total")
+			c.setCrashPoint("proxy-1", point.pattern)
+			if err := interrupted.runExchanges(subject, recipient, subject, recipient); err != nil {
+				t.Fatalf("%s: %v", point.state, err)
+			}
+			c.clearCrashPoint("proxy-1")
+			c.checkHistories(interrupted)
+			return c.readProxyGauge("proxy-2", "sessions_adopted_total") > adoptionCount
+		})
+		c.waitForExit("proxy-1")
+		c.waitForEmptyDecoys()
+		testenv.RequireNoError(t, c.Restart("proxy-1"))
+		c.RunCLI(t, "health", "proxy-1", "--wait", "1m")
+	}
+}
+
+// The owner neither gives its paused standby up nor is replaced, so no commit is confirmed.
+func TestNoEffectPrecedesItsCommit(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{Sessions: config.Sessions{StandbyTimeout: time.Minute, TakeoverTimeout: 2 * time.Minute}})
+	clients := c.startSilentClients(1)
+	marked := exchange{"NOOP uncommitted", "250 2.0.0 Ok"}
+	testenv.RequireNoError(t, c.Pause("proxy-2"))
+	for _, waiting := range clients {
+		testenv.RequireNoError(t, waiting.sendCommand(marked))
+		testenv.WaitUntil(t, "the command is durable", func() bool { return strings.Contains(c.findSession(waiting).wire, marked.command) })
+	}
+	cheap, full := clients[0], clients[1]
+	testenv.WaitUntil(t, "the emulator's reply is durable", func() bool { return c.findSession(cheap).output == cheap.received+marked.reply+"\r\n" })
+	if line, err := cheap.readLine(200 * time.Millisecond); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the client received %q and the error %v before the commit", line, err)
+	}
+	if output := c.findSession(full).output; output != full.received {
+		t.Errorf("the full machine has answered with %q before the commit of its input", output[len(full.received):])
+	}
+	if sockets := c.runScript(lab.AttackerNamespace, "ss --tcp --info --numeric"); strings.Count(sockets, "unacked:") != len(clients) {
+		t.Errorf("expected %d sockets with an unacknowledged command:\n%s", len(clients), sockets)
+	}
+	testenv.RequireNoError(t, c.Resume("proxy-2"))
+	runConcurrently(t, len(clients), func(index int) error { return clients[index].readReply(marked) })
+	c.checkHistories(clients...)
+}
+
+// The owner dies after its commit, so the attacker has lost a reply that it will not ask for again.
+func TestSuccessorRetransmitsTheOutputOfItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{})
+	clients := c.startSilentClients(1)
+	// The replies exceed a socket's first flight.
+	const commandCount = 2000
+	heal := c.dropPackets(lab.AttackerNamespace, "tcp flags psh")
+	for _, waiting := range clients {
+		_, err := fmt.Fprint(waiting, strings.Repeat(reset.command+"\r\n", commandCount))
+		testenv.RequireNoError(t, err)
+		testenv.WaitUntil(t, "replies are durable", func() bool { return len(c.findSession(waiting).output) > len(waiting.received) })
+	}
+	testenv.RequireNoError(t, c.Kill("proxy-1"))
+	heal()
+	runConcurrently(t, len(clients), func(index int) (err error) {
+		for count := 0; count < commandCount && err == nil; count++ {
+			err = clients[index].readReply(reset)
+		}
+		return errors.Join(err, clients[index].runExchanges(sender, recipient))
+	})
+	c.checkHistories(clients...)
+}
+
+func TestSessionsMoveBetweenBuildsWithOtherStructs(t *testing.T) {
+	t.Parallel()
+	other := labtest.Build(t,
+		labtest.Replacement{File: "internal/base/release/release.go", Old: "var version string", New: `var version = "next"`},
+		labtest.Replacement{File: "internal/session/machine.go", Old: "type Machine struct {", New: "type Machine struct {\naddedNames []string\naddedCount int8"},
+		labtest.Replacement{File: "internal/protocol/smtp/accept.go", Old: "type attackerConn struct {", New: "type attackerConn struct {\naddedFlag bool"},
+		labtest.Replacement{File: "internal/node/proxy/checkpoint.go", Old: "type checkpoint struct {", New: "type checkpoint struct {\naddedSizes map[string]int"})
+	c := startCluster(t, "smtp", lab.Options{})
+	clients := c.startOnFirstProxy(2)
+	testenv.RequireNoError(t, errors.Join(os.Rename(other, c.Binary), c.Restart("proxy-2")))
+	c.RunCLI(t, "health", "proxy-2", "--wait", "1m")
+	if metrics := string(c.RunCLI(t, "metrics", "proxy-2")); !strings.Contains(metrics, `build_info{version="next"}`) {
+		t.Fatal("proxy-2 does not run the other build")
+	}
+	stopLoad := keepBusy(t, clients, 0)
+	c.RunCLI(t, "drain", "proxy-1", "--wait")
+	c.RunCLI(t, "drain", "proxy-1", "--undo")
+	if count := stopLoad(); count > 0 {
+		t.Fatalf("%d sessions were disconnected", count)
+	}
+	testenv.WaitUntil(t, "all sessions have a checkpoint", func() bool { return c.readProxyGauge("proxy-2", "sessions_checkpointed") == len(clients) })
+	testenv.RequireNoError(t, c.Kill("proxy-2"))
+	runConcurrently(t, len(clients), func(index int) error { return clients[index].runExchanges(recipient, trigger, recipient) })
+	c.checkHistories(clients...)
+}
