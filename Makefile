@@ -8,6 +8,10 @@ DEB ?= $(BIN)
 # Process 1 of each sandbox, which decoysplice embeds.
 GUEST := internal/decoy/sandbox/standalone/standalone.bin
 
+# The commit from which test-upgrade upgrades a lab.
+RELEASE := 8d213c5
+RELEASE_BINARY := bin/test/release-$(RELEASE)/decoysplice
+
 CORE_COUNT := $(shell nproc)
 # Packages of unit tests that run at once, and parallel tests in each.
 TEST_JOBS ?= $(shell expr 2 + $(CORE_COUNT) / 16)
@@ -27,7 +31,7 @@ LAB_PACKAGES := $(addprefix ./,$(addsuffix ...,$(filter-out test/simulator/,$(wi
 SLOW_PACKAGES := $(addprefix ./internal/,decoy/full protocol/ssh/conformance node/controller decoy/emulator/shell)
 RACE_PACKAGES := $(SLOW_PACKAGES) $(patsubst %,./internal/%/...,analysis base capture cluster containment dataplane decoy link node protocol session visit)
 
-.PHONY: guest build install deb demo test test-requirements test-executables test-simulator test-unit test-lab test-timing test-race lint fuzz clean
+.PHONY: guest build install deb demo test test-requirements test-executables test-simulator test-unit test-lab test-timing test-upgrade test-race lint fuzz clean
 
 guest:
 	go build -trimpath -tags '' -buildvcs=false -ldflags '-s -w' -o $(GUEST) ./internal/decoy/sandbox/standalone
@@ -85,6 +89,17 @@ test-lab: test-requirements
 # Waits for all other goals, so that the machine is otherwise idle.
 test-timing: test-requirements | $(patsubst test,test-simulator test-unit test-lab,$(filter-out test-timing,$(MAKECMDGOALS)))
 	$(GO_TEST) -p $(TIMING_JOBS) -parallel $(TIMING_JOBS) -tags embedguest -run '$(TIMING_TESTS)' ./test/checker ./test/e2e
+
+# Needs the repository's history.
+$(RELEASE_BINARY):
+	mkdir -p $(@D)/source
+	git archive --output=$(@D)/source.tar $(RELEASE)
+	tar --extract --file=$(@D)/source.tar --directory=$(@D)/source
+	$(MAKE) -C $(@D)/source build BIN=$(abspath $(@D)) VERSION=$(RELEASE)
+	rm -r $(@D)/source $(@D)/source.tar
+
+test-upgrade: test-requirements $(RELEASE_BINARY)
+	$(GO_TEST) -tags embedguest,upgrade -run TestVisitsOfTheRelease ./test/visits -release $(abspath $(RELEASE_BINARY))
 
 # A test executable with cgo cannot be the first process of a sandbox, so it embeds one.
 # The race detector empties sync.Pool at random, so only test-unit counts the allocations of an exchange.

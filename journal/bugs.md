@@ -37,12 +37,10 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [access-1](bugs/access-1.md) | erased controllers accept a revoked operator until a node polls |  |
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
 | [archives-1](bugs/archives-1.md) | a snapshot interrupts system calls |  |
-| [archives-5](bugs/archives-5.md) | an unlogged table and ALTER SYSTEM prevent every archive |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
 | [journal-7](bugs/journal-7.md) | a paused proxy's sessions stall for 30 s |  |
 | [journal-8](bugs/journal-8.md) | a hung server is not detected |  |
-| [journal-9](bugs/journal-9.md) | sessions stall for 30 s when a full host is paused or loses power |  |
 | [journal-18](bugs/journal-18.md) | a second silent capture machine prevents a takeover |  |
 | [journal-28](bugs/journal-28.md) | some state passes between visits |  |
 | [journal-32](bugs/journal-32.md) | a substring shows the machine's own name |  |
@@ -100,6 +98,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [archives-2](bugs/archives-2.md) | the programs of a restored slot's boot were in no view |  |
 | [archives-3](bugs/archives-3.md) | the check of a login locked a visit out |  |
 | [archives-4](bugs/archives-4.md) | files of a snapshot or a restore were exported as the attacker's |  |
+| [archives-5](bugs/archives-5.md) | an unlogged table and ALTER SYSTEM prevent every archive |  |
 | [archives-6](bugs/archives-6.md) | MariaDB's general log showed the flush of a snapshot |  |
 | [archives-7](bugs/archives-7.md) | a command at the instant of a snapshot ended its visit |  |
 | [archives-8](bugs/archives-8.md) | a login just after a host's crash was closed in spite of its archive |  |
@@ -294,6 +293,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [journal-36](bugs/journal-36.md) | a filtered clock prevents every handoff |  |
 | [journal-37](bugs/journal-37.md) | a script with an identifier and over 1 MiB of output is not handed off |  |
 | [journal-38](bugs/journal-38.md) | full hosts with different kernels made handoffs fail |  |
+| [journal-9](bugs/journal-9.md) | sessions stall for 30 s when a full host is paused or loses power |  |
 | [journal-40](bugs/journal-40.md) | evidence other than input can be lost |  |
 | [journal-41](bugs/journal-41.md) | a SACK block acknowledged bytes that were not logged |  |
 | [journal-42](bugs/journal-42.md) | raising a decoy's `session_limit` ended its sessions |  |

@@ -57,3 +57,7 @@ give less than 1.02 times its size in deltas, and under 128 KiB of that is opera
 - The history and the login record of an open terminal are lost with its proxy, if no other takes the session over. Nothing has confirmed them.
 - The message of a full disk names the program, but lacks the wording of each: `cp` says `error writing`, and bash names its builtin.
 - A returning login needs a slot to read beyond the first 64 KiB of a file.
+
+## The differential run
+
+At f6d11a0, the differential test passed 10,312 generated sessions (`-args -visits 5100`) in 101 s.

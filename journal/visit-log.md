@@ -92,4 +92,10 @@ Wrong guesses:
   112 to 140 s. An archive now announces itself, and the others change nothing: 17 s, of which 11 s are the logins, against 4.7 s on 8d213c5.
 
 `TestVisitsMatchTheirModel` does the same on a lab, with terminals, signal keys, SFTP and uploads. It passed 6 seeds, of about a minute each.
-`TestVisitsOfTheReleaseKeepTheirFiles` upgrades a lab of 8d213c5 with 26 visits. It needs that binary, so CI does not run it.
+`TestVisitsOfTheReleaseKeepTheirFiles` upgrades a lab of 8d213c5 with 26 visits. `make test-upgrade` builds that binary from the history, and CI runs it.
+
+## Concurrent uploads
+
+An emulator got its quota once, so each visit of a source could use all that was left. A session now lowers the quota when the owners report less, and keeps
+less uncommitted near a bound. Three uploads of 7 MiB under a bound of 8 stored 10.3 MiB. The rest was in transit, and an emulator cannot wait for a quota
+inside a command. Reserving each quota on the owners would be exact, but four idle connections would then take a source's whole default bound.

@@ -60,6 +60,9 @@ type SavableSlot interface {
 	Save(ctx context.Context, store StoreFunc) error
 }
 
+// ErrSnapshotTorn reports that a program has run during a snapshot. The caller discards it, and repeats the call, at most twice.
+var ErrSnapshotTorn = errors.New("a program has run during the snapshot")
+
 // SnapshotSlot is a Slot that can be copied to another machine with the same image.
 type SnapshotSlot interface {
 	// WriteSnapshot leaves the slot working. Its programs are frozen during the call, which an error of snapshot

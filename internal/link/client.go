@@ -223,10 +223,12 @@ func (c *Client) Open(ctx context.Context, request OpenRequest) (*Leg, error) {
 
 // Probe returns when the host of decoyName has answered, an incarnation on the
 // way has ended, or ctx has ended. It opens no session.
-func (c *Client) Probe(ctx context.Context, decoyName string) {
-	if leg, err := c.Open(ctx, OpenRequest{Decoy: decoyName, Probe: true}); err == nil {
+func (c *Client) Probe(ctx context.Context, decoyName string) (isAnswered bool) {
+	leg, err := c.Open(ctx, OpenRequest{Decoy: decoyName, Probe: true})
+	if err == nil {
 		leg.Close() // an untrusted server may accept it
 	}
+	return err == nil || IsRefusal(err, errProbed)
 }
 
 // addLeg gives leg another id if its own is controlID or is in use.

@@ -27,7 +27,7 @@ type Handler interface {
 // ProbeForwarder is a Handler whose decoys are behind further links.
 type ProbeForwarder interface {
 	// ForwardProbe has the contract of Client.Probe.
-	ForwardProbe(ctx context.Context, decoyName string)
+	ForwardProbe(ctx context.Context, decoyName string) (isAnswered bool)
 }
 
 // AcceptFunc returns the handler of a new incarnation, which ends with ctx. It

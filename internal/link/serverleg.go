@@ -120,10 +120,10 @@ func (l *serverLeg) serveSession(opener *incarnation, request OpenRequest) (err 
 	var session protocol.Conn
 	switch {
 	case request.Probe:
-		if forwarder, ok := opener.handler.(ProbeForwarder); ok {
-			forwarder.ForwardProbe(l.ctx, request.Decoy)
-		}
 		err = errProbed
+		if forwarder, ok := opener.handler.(ProbeForwarder); ok && !forwarder.ForwardProbe(l.ctx, request.Decoy) {
+			err = ErrHostNotReady
+		}
 	case request.Lookup:
 		session, err = opener.server.lookUpLeg(newLegName(request))
 	default:

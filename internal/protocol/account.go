@@ -42,6 +42,8 @@ type LoginVerdict struct {
 	// IsKeyRefused is about VisitKey, as for a file with unsafe modes.
 	IsKeyRefused bool         `json:"is_key_refused,omitempty"`
 	Account      AccountState `json:"account,omitempty"`
+	// MethodLists is sshd's AuthenticationMethods, if that can require several credentials.
+	MethodLists string `json:"method_lists,omitempty"`
 	// Banner is PAM's message for AccountDenied.
 	Banner string `json:"banner,omitempty"`
 }

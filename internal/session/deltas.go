@@ -16,6 +16,8 @@ import (
 const (
 	// appendWindow is the uncommitted size from which the primary gets no input.
 	appendWindow = 4 << 20
+	// quotaTolerance is how far an emulator's quota may exceed what the visit's owners have left.
+	quotaTolerance = 128 << 10
 	// deltaReplayTime estimates how long a slot takes to apply a delta, apart from its size.
 	deltaReplayTime = 100 * time.Microsecond
 )
@@ -89,7 +91,8 @@ func (m *Machine) applyLogEntries() {
 		d.quota.isSent = false
 		m.dispatchStateInput(input)
 	}
-	switch {
+	// The owners may already count the queued deltas.
+	switch unusedSize := status.RemainingSize + uint64(status.QueuedSize); {
 	case d.phase != logIdle || m.primary == nil && m.closeReason != "":
 	case d.version < status.Version:
 		if status.QueuedSize == 0 { // Otherwise an append has lost its version, which ends the session.
@@ -99,7 +102,15 @@ func (m *Machine) applyLogEntries() {
 	case !d.quota.isSent && m.primary != nil && m.primary.isEmulator():
 		d.quota = quotaState{isSent: true, size: status.RemainingSize}
 		m.dispatchStateInput(protocol.NewQuota(status.RemainingSize))
+	case d.quota.isSent && d.quota.usedSize+unusedSize+quotaTolerance < d.quota.size: // Other visits have taken the difference.
+		d.quota.size = d.quota.usedSize + unusedSize
+		m.dispatchStateInput(protocol.NewQuota(unusedSize))
 	}
+}
+
+// getAppendWindow shrinks near a bound, since a lower quota cannot apply to earlier input.
+func (s VisitStatus) getAppendWindow() int {
+	return int(min(max(s.RemainingSize/16, quotaTolerance), appendWindow))
 }
 
 func (m *Machine) dispatchStateInput(input protocol.Message) {

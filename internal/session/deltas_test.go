@@ -14,7 +14,7 @@ func (h *harness) GetStatus() VisitStatus { return h.visitStatus }
 
 func (h *harness) AdmitOutput() bool { return true }
 
-func (h *harness) HasFreeSlot() bool { return true }
+func (h *harness) HasFreeSlot() bool { return !h.lacksFreeSlot }
 
 func (h *harness) PinDecoy(_ string, isLogged bool) bool {
 	h.visitStatus.HasUnloggedWrites = h.visitStatus.HasUnloggedWrites || !isLogged
@@ -296,12 +296,25 @@ func TestSessionEscalatesAtHalfOfItsQuota(t *testing.T) {
 }
 
 func TestUncommittedDeltasStopTheInput(t *testing.T) {
-	h := newVisitHarness(t)
-	h.visitStatus.QueuedSize = appendWindow
-	h.submitCommand("write")
+	for remainingSize, window := range map[uint64]int{1 << 30: appendWindow, 8 << 20: 512 << 10, 100: quotaTolerance} {
+		h := newVisitHarness(t)
+		h.visitStatus.RemainingSize, h.visitStatus.QueuedSize = remainingSize, window
+		h.submitCommand("write")
+		h.expectEffects()
+		h.visitStatus.QueuedSize--
+		h.expectEffects("send 0 write")
+	}
+}
+
+func TestQuotaFallsWithTheWritesOfOtherVisits(t *testing.T) {
+	h := newHarness(t, Options{Retention: true})
+	h.machine.options.HasDeltas, h.visitStatus.RemainingSize = true, 1<<20
+	h.expectEffects("send 0 quota")
+	h.visitStatus.RemainingSize -= quotaTolerance
 	h.expectEffects()
-	h.visitStatus.QueuedSize--
-	h.expectEffects("send 0 write")
+	h.visitStatus.RemainingSize--
+	h.expectEffects("send 0 quota")
+	h.expectEffects()
 }
 
 func TestWriteOfAThirdPartyIsConfirmedOnlyAfterItsPin(t *testing.T) {

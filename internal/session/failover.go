@@ -45,6 +45,9 @@ type failoverState struct {
 	hangOffset int64
 	// readOnlyEnd is a transcript offset that no write precedes.
 	readOnlyEnd int64
+	// phase is that of the replay for an unresponsive primary. earlierDivergenceCount applies again if that answers.
+	phase                  replacementPhase
+	earlierDivergenceCount int
 }
 
 func (m *Machine) beginFailover(err error) {
@@ -131,18 +134,9 @@ func (m *Machine) advanceFailover() {
 		m.beginClose(f.cause + "; no replay can restore the slot")
 		return
 	}
-	for _, l := range m.legs {
-		if l.role != roleReplacement {
-			continue
-		}
-		l.verifyOpenExchanges()
-		if !l.isSynchronized() || !m.waitForOpenExchanges(l) {
-			continue
-		}
-		if m.checkFinalState(l); m.isStateVerified(l) {
-			m.commitFailover(l)
-			return
-		}
+	if replacement := m.findVerifiedReplacement(); replacement != nil {
+		m.commitFailover(replacement)
+		return
 	}
 	f.retry.nextTime = min(f.retry.nextTime, m.now+max(failoverRetryLimit, (m.now-m.inputs.activityTime)/16))
 	m.scheduleWakeup(f.deadline)
@@ -165,13 +159,30 @@ func (m *Machine) advanceFailover() {
 	}
 }
 
+// findVerifiedReplacement completes the verification of each replacement, and returns one that can be promoted, or nil.
+func (m *Machine) findVerifiedReplacement() *leg {
+	for _, l := range m.legs {
+		if l.role != roleReplacement {
+			continue
+		}
+		l.verifyOpenExchanges()
+		if !l.isSynchronized() || !m.waitForOpenExchanges(l) {
+			continue
+		}
+		if m.checkFinalState(l); m.isStateVerified(l) {
+			return l
+		}
+	}
+	return nil
+}
+
 func (m *Machine) commitFailover(replacement *leg) {
 	m.promoteFollower(replacement, event.CauseFailover, roleRetired)
 	m.repeatUndeliveredVotes()
 	if m.tier == protocol.Cheap && m.voters.targetCount > 0 {
 		m.legs.changeRoles(roleReplacement, roleVoter)
 	}
-	m.releaseFollowers(func(l *leg) bool { return l.role == roleReplacement })
+	m.releaseReplacements()
 }
 
 // isReproducible reports whether a new follower in the primary's tier may match.

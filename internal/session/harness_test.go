@@ -42,6 +42,8 @@ type harness struct {
 	suspects           []string
 	holdExtension      time.Duration
 	visitStatus        VisitStatus
+	lacksFreeSlot      bool
+	unresponsiveDecoy  string
 	// isPinPending keeps the visit from admitting hidden writes.
 	isPinPending bool
 	channelKinds ChannelKinds

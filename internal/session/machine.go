@@ -105,7 +105,9 @@ func (m *Machine) Advance(now time.Duration) time.Duration {
 		// Followers verify a reply after HandleDelivered, or their number would
 		// show in its latency.
 		hasReplied := m.undeliveredSize > undeliveredSize
-		m.detectHang()
+		if !m.prepareReplacement() {
+			m.detectHang()
+		}
 		if !hasReplied {
 			m.replayFollowers()
 			m.replayCancels()
@@ -115,6 +117,7 @@ func (m *Machine) Advance(now time.Duration) time.Duration {
 		m.advanceHandoff()
 		if m.closeReason == "" {
 			m.replaceHungPrimary()
+			m.replaceUnresponsivePrimary()
 			m.advanceFailover()
 			m.advanceScripts()
 			if !hasReplied {

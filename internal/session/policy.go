@@ -91,6 +91,8 @@ type PoolStatus interface {
 	// IsSuspect reports whether the host of the full machine decoyName has
 	// stopped answering. The caller calls Advance after the result has changed.
 	IsSuspect(decoyName string) bool
+	// IsUnresponsive is IsSuspect for a decoy of either tier whose silence has lasted the failover timeout.
+	IsUnresponsive(decoyName string) bool
 }
 
 // Verifier compares one leg's replies with the delivered ones, and translates

@@ -7,7 +7,7 @@ import (
 )
 
 // The progress rule: a needed follower that makes no progress gets one
-// competitor. It never applies to a primary, which only its own failure ends.
+// competitor. It never applies to a primary.
 
 const (
 	// A follower has stalled after these times without progress, beyond the time

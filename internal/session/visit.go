@@ -12,6 +12,8 @@ import (
 type Visit interface {
 	// GetStatus is called by each Advance. The caller calls that after the result has changed.
 	GetStatus() VisitStatus
+	// RefreshStatus sets VisitStatus.LacksQuorum until the visit's owners have answered again.
+	RefreshStatus()
 	// AdmitOutput reports whether the primary's next output may be delivered. After false,
 	// the caller calls Advance when the result may have changed.
 	AdmitOutput() bool
@@ -43,6 +45,8 @@ type VisitStatus struct {
 	RemainingSize uint64
 	// IsTokenUnconfirmed is set while the visit's owners do not confirm that the session holds the token.
 	IsTokenUnconfirmed bool
+	// LacksQuorum is set while the session may not learn of another connection.
+	LacksQuorum bool
 	// IsContended is set while another connection waits for the session's token.
 	IsContended bool
 	// IsSplit is set while several connections run on cheap decoys, and MayReunite if they could follow this one into a slot.
@@ -155,7 +159,7 @@ func (m *Machine) admitInput(input protocol.Message) bool {
 	case v.token.phase == tokenDraining || !m.acquireToken():
 		return false
 	}
-	return m.log.isCurrent(v.status.Version) && v.status.QueuedSize < appendWindow
+	return m.log.isCurrent(v.status.Version) && v.status.QueuedSize < v.status.getAppendWindow()
 }
 
 // admitOutput reports whether the visit lets the attacker get the primary's next output now.

@@ -97,6 +97,9 @@ func (m *Member) hasQuorumLocked(isCounted func(*ownerLink) bool) bool {
 	return true
 }
 
+// RefreshViews clears Status.HasQuorum until a majority has answered again.
+func (m *Member) RefreshViews() { m.update(m.refreshViewsLocked) }
+
 // refreshViewsLocked stops counting the present views, and asks for new ones.
 func (m *Member) refreshViewsLocked() {
 	for _, owner := range m.owners {

@@ -14,3 +14,4 @@ For about a second, the revoked key could read the settings, and make a change t
 - **Cost:** the first calls after a first start or an erasure take up to 2.5 s longer if a node is down.
 - **Tests:** `TestErasedControllersRefuseARevokedOperatorBeforeTheFirstPoll`, `TestNodeRefusesSettingsOfAnAuthorThatItKnowsAsRevoked`. `TestRestoreDiscardsTheChangesOfARevokedOperator` expects the open case.
 - **Second reader** (a model, by reading): Not agreed. The argument covers waiting for one node. Controllers without data could refuse users until a majority of the inventory has registered, if a revocation is confirmed only once a majority has stored it. The cost is a flag like `--trust-disk` for a deployment that has lost that many. Agreed only where those disks are lost too.
+- **Not built:** that majority. Erased controllers cannot tell an erasure from a first start, so `status` and `config apply` would then fail in every new deployment until most of its nodes run.

@@ -21,7 +21,22 @@ Without the move to a slot, though, the first escalation after a write closes ev
 Either terminal can be the one that moves.
 
 A connection that has written cannot follow another either. In 8d213c5, a second writer waited up to 50 s for a slot instead, so after a short shortage both worked.
-Left to try: replay only the open channels in the visit's slot, since the log has the effects of the closed ones. That weakens the rule that every reply is verified.
+
+| Option for two writers | Assessment |
+|---|---|
+| Wait for a slot before the second write, as 8d213c5 did | It helps only if the shortage ends within the wait, and stalls a write that works today. Rejected. |
+| Skip the closed channels and the lines that only write files, whose effects the log has | The slot would answer without having been verified against those replies. That breaks the design's invariant. Rejected. |
+| Replay the second in a private overlay of the slot, and then switch its mounts | Its shells keep their directories and open files in that overlay. |
+| **Replay all open writers into the one new slot, in the order of the log** | It keeps the invariant. Not built. |
+
+The last needs:
+
+1. A candidate slot in the visit's record, in which the other connections open followers before anyone commits.
+2. A rendezvous before each command that wrote: its author runs it once all others have verified the replies that preceded its delta, and they go on once it has ended. The transcript has a delta after its command, so that needs a look-ahead, and the proxies may differ.
+3. One leg that applies the deltas of departed connections, and one state check for all.
+4. One commit for all. If any follower diverges or leaves, the slot has its partial writes, and the escalating session must start again alone, within its hold.
+
+It would still not cover `tty`, or PIDs that both emulators gave out.
 
 `TestKnownIssueOfATerminalThatCannotFollowIntoASlot` expects the close.
 

@@ -22,31 +22,29 @@ func startWithoutFollowers(t *testing.T) *cluster {
 	})
 }
 
-// expectLaterChangeAndBirth requires that the change or birth time of path is well after its modification time.
-func expectLaterChangeAndBirth(t *testing.T, run runCommand, path string) {
+// expectTimesOfOneWrite requires that stat shows a change and a birth of path at its modification.
+func expectTimesOfOneWrite(t *testing.T, run runCommand, path string) {
 	t.Helper()
 	var modificationTime, changeTime, birthTime int64
 	_, err := fmt.Sscan(run("stat -c '%Y %Z %W' "+path), &modificationTime, &changeTime, &birthTime)
 	testenv.RequireNoError(t, err)
-	if max(changeTime, birthTime)-modificationTime <= maxTimeOffset {
-		t.Errorf("the change and birth times of %s now match its modification time; delete the known issue", path)
+	if changeTime != modificationTime || birthTime != modificationTime {
+		t.Errorf("%s has the change time %d and the birth time %d, expected %d", path, changeTime, birthTime, modificationTime)
 	}
 }
 
-func TestKnownIssueOfAFileThatIsBornAtItsReplay(t *testing.T) {
+// Only statx is corrected, and perl does not use it.
+func TestKnownIssueOfAChangeTimeThatIsTheSlots(t *testing.T) {
 	t.Parallel()
+	testenv.RequireRoot(t)
 	run := startWithoutFollowers(t).takeTarget(t, "ssh").openExecSession()
 	run("echo contents > /tmp/file")
 	time.Sleep((maxTimeOffset + 2) * time.Second) // This is the file's age at the replay.
 	expectEqual(t, run("factor 91"), "91: 7 13")
-	expectLaterChangeAndBirth(t, run, "/tmp/file")
-}
-
-func TestKnownIssueOfASystemFileThatIsBornWithItsSlot(t *testing.T) {
-	t.Parallel()
-	run := startWithoutFollowers(t).takeTarget(t, "ssh").openExecSession()
-	expectEqual(t, run("factor 91"), "91: 7 13")
-	expectLaterChangeAndBirth(t, run, "/etc/passwd")
+	for _, path := range []string{"/tmp/file", "/etc/passwd"} {
+		expectTimesOfOneWrite(t, run, path)
+		expectEqual(t, run(fmt.Sprintf(`perl -e '@times = (stat "%s")[9, 10]; print $times[1] - $times[0] > %d'`, path, maxTimeOffset)), "1")
+	}
 }
 
 // With escalate_unsupported off, the emulator answers mktemp as it does while no machine is free.

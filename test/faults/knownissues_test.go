@@ -27,13 +27,6 @@ func TestKnownIssueOfAPausedProxyThatStallsAnIdleSession(t *testing.T) {
 	c.requireStall("proxy-1", c.startSilentClients(1)[0])
 }
 
-func TestKnownIssueOfAPausedFullHostThatStallsAReplayableSession(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, "smtp", lab.Options{})
-	escalated := c.startSession(sender, trigger)
-	c.requireStall(c.findHost(c.findSession(escalated).getOwner().Decoy).Name, escalated)
-}
-
 // Two capture machines still accept writes, but the backup must read all but one.
 func TestKnownIssueOfAPausedCaptureNodeThatPreventsATakeover(t *testing.T) {
 	t.Parallel()

@@ -36,6 +36,8 @@ type modelDecoy struct {
 	greetingFlags protocol.Flags
 	// suspicionCount counts the current reasons to suspect the decoy.
 	suspicionCount int
+	// unresponsiveCount counts those that have lasted failoverTimeout.
+	unresponsiveCount int
 }
 
 // fullCount is the number of full machines, which are first in world.decoys.
@@ -87,12 +89,16 @@ func (d *modelDecoy) scheduleSuspicion(duration time.Duration) {
 	if duration <= suspicionTimeout {
 		return
 	}
-	d.scheduleAfter(suspicionTimeout, func() { d.addSuspicion(1) })
-	d.scheduleAfter(duration, func() { d.addSuspicion(-1) })
+	d.scheduleAfter(suspicionTimeout, func() { d.addSuspicion(&d.suspicionCount, 1) })
+	d.scheduleAfter(duration, func() { d.addSuspicion(&d.suspicionCount, -1) })
+	if duration > failoverTimeout {
+		d.scheduleAfter(failoverTimeout, func() { d.addSuspicion(&d.unresponsiveCount, 1) })
+		d.scheduleAfter(duration, func() { d.addSuspicion(&d.unresponsiveCount, -1) })
+	}
 }
 
-func (d *modelDecoy) addSuspicion(count int) {
-	d.suspicionCount += count
+func (d *modelDecoy) addSuspicion(count *int, change int) {
+	*count += change
 	d.proxy.timer.advanceDeadline(d.now)
 }
 

@@ -63,7 +63,7 @@ func (c *checker) observeHiddenState(output protocol.Message) {
 }
 
 func (c *checker) checkFailover(next *leg) {
-	if !c.owner.ended || next.tier == protocol.Full && (c.hasHiddenState || c.isSlotShared) {
+	if !c.owner.isLost() || next.tier == protocol.Full && (c.hasHiddenState || c.isSlotShared) {
 		c.reportf(invariantState, "leg %d replaces leg %d, with ended %t and hasHiddenState %t", next.id, c.owner.id, c.owner.ended, c.hasHiddenState)
 	}
 }

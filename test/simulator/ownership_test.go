@@ -119,12 +119,12 @@ func (c *checker) countFullLegs() (count int) {
 	return count
 }
 
-// checkCompetitor permits no second full leg beside a primary, or without a fault.
+// checkCompetitor permits no second full leg beside a responsive primary, or without a fault.
 func (c *checker) checkCompetitor(opened *leg) {
 	if opened.tier != protocol.Full || c.countFullLegs() == 0 {
 		return
 	}
-	if c.owner != nil && (c.owner.tier == protocol.Full && !c.owner.closed || c.profile == faultFree && c.isReproducible()) {
+	if c.owner != nil && (c.owner.tier == protocol.Full && !c.owner.closed && c.owner.instance.decoy.unresponsiveCount == 0 || c.profile == faultFree && c.isReproducible()) {
 		c.reportf(invariantBounds, "leg %d competes with a healthy full machine", opened.id)
 	}
 	opened.isCompetitor = true

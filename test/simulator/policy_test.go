@@ -122,4 +122,8 @@ func (p policy) IsSuspect(decoyName string) bool {
 	return slices.ContainsFunc(p.decoys, func(d *modelDecoy) bool { return d.name == decoyName && d.suspicionCount > 0 })
 }
 
+func (p policy) IsUnresponsive(decoyName string) bool {
+	return slices.ContainsFunc(p.decoys, func(d *modelDecoy) bool { return d.name == decoyName && d.unresponsiveCount > 0 })
+}
+
 func (p policy) NewVerifier() session.Verifier { return p.catalog.NewVerifier("ssh", shell.Codec{}) }

@@ -44,8 +44,12 @@ type leg struct {
 	receiveBuffer []func()
 	// opened and ended are set when the machine is told; closed when it closes.
 	opened, ended, closed bool
-	history               legHistory
+	// wasUnresponsive is set if the machine closed the leg while its decoy was.
+	wasUnresponsive bool
+	history         legHistory
 }
+
+func (l *leg) isLost() bool { return l.ended || l.wasUnresponsive }
 
 // timer is a timer of the proxy's process, which does not fire during a pause.
 type timer struct {
@@ -238,6 +242,7 @@ func (p *proxy) CloseLeg(id session.LegID) {
 	p.checker.checkClose(l)
 	l.closed = true
 	if l.instance != nil {
+		l.wasUnresponsive = l.instance.decoy.unresponsiveCount > 0
 		l.instance.inputs.transmitMessage(func() { l.instance.closeConnection(errRevoked) })
 	}
 }

@@ -112,9 +112,12 @@ func (v *modelVisit) grantToken() {
 
 func (v *modelVisit) GetStatus() session.VisitStatus { return v.status }
 
+func (v *modelVisit) RefreshStatus() {}
+
 func (v *modelVisit) AdmitOutput() bool { return !v.isSlotPending }
 
-func (v *modelVisit) HasFreeSlot() bool { return false }
+// HasFreeSlot lets a slot be replaced, and causes no handoff.
+func (v *modelVisit) HasFreeSlot() bool { return v.proxy.machine.GetTier() == protocol.Full }
 
 // PinDecoy and AppendExcerpt apply only to external decoys.
 func (v *modelVisit) PinDecoy(string, bool) bool { return true }

@@ -78,7 +78,7 @@ func (c *checker) checkVote(details event.Vote) {
 		readDeadline = vote.noticeTime + readTimeout
 	}
 	switch {
-	case vote.winner != nil && !vote.winner.ended:
+	case vote.winner != nil && !vote.winner.isLost():
 		c.reportf(invariantVote, "%q is decided twice", details.Command)
 	case !details.Fallback && hasGiveaway(winner):
 		c.reportf(invariantVote, "the winner has a giveaway: %+v", details)

@@ -34,6 +34,8 @@ const (
 	// decoyTimeout and leaseTimeout are the silences after which a proxy gives up
 	// a decoy, and an agent gives up a proxy.
 	decoyTimeout, leaseTimeout = 2 * time.Second, 5 * time.Second
+	// failoverTimeout is the silence after which a session that waits is replayed elsewhere.
+	failoverTimeout = 300 * time.Millisecond
 	// suspicionTimeout is the silence after which a proxy suspects a decoy.
 	suspicionTimeout = 40 * time.Millisecond
 )

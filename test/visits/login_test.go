@@ -18,7 +18,7 @@ const sshRefusal = "Permission denied"
 
 var sshLoginChecks = map[string]func(visitor){
 	"earlier login": checkEarlierLoginRemains, "settings": checkLoginSurvivesNewSettings, "key": checkAddedKey, "password": checkChangedPassword,
-	"rules of sshd": checkRulesOfServer,
+	"rules of sshd": checkRulesOfServer, "two methods": checkListOfMethods,
 }
 
 func TestVisitLogsInWithItsOwnCredentials(t *testing.T) {
@@ -88,6 +88,26 @@ func checkRulesOfServer(v visitor) {
 	expectContains(v.t, eve.runOnce("id -un"), sshRefusal)
 	expectContains(v.t, runWithKey(), sshRefusal)
 	v.expectOnce("id -un", "root")
+}
+
+// The expected replies are those of Debian 12's sshd.
+func checkListOfMethods(v visitor) {
+	testenv.RequireRoot(v.t) // for sshd's second user id
+	keyPath := filepath.Join(v.t.TempDir(), "key")
+	expectEqual(v.t, runCommand(v.newCommand("ssh-keygen", "-q", "-ted25519", "-N", "", "-f", keyPath), ""), "")
+	publicKey, err := os.ReadFile(keyPath + ".pub")
+	testenv.RequireNoError(v.t, err)
+	runWithMethods := func(methods, line string) string {
+		options := []string{"-p", v.Password, "ssh", "-oPreferredAuthentications=" + methods, "-oNumberOfPasswordPrompts=1", "-oIdentitiesOnly=yes", "-i", keyPath}
+		return runCommand(v.newCommand("sshpass", slices.Concat(options, v.listSSHOptions(), []string{"target", line})...), "")
+	}
+	const restart = " >/etc/ssh/sshd_config.d/a.conf; systemctl restart ssh"
+	v.expectOnce("mkdir -p ~/.ssh; echo '"+strings.TrimSpace(string(publicKey))+"' >~/.ssh/authorized_keys; echo AuthenticationMethods publickey,password"+restart, "")
+	expectContains(v.t, runWithMethods("password", "id -un"), sshRefusal)
+	expectContains(v.t, runWithMethods("publickey", "id -un"), sshRefusal+" (password)")
+	expectEqual(v.t, runWithMethods("publickey,password", "id -un; echo AuthenticationMethods publickey,publickey password,publickey"+restart), "root")
+	expectContains(v.t, runWithMethods("publickey", "id -un"), sshRefusal+" (publickey)")
+	expectEqual(v.t, runWithMethods("password,publickey", "id -un"), "root")
 }
 
 func checkEarlierLoginRemains(v visitor) {

@@ -6,7 +6,9 @@ import (
 	"io"
 	"math/rand/v2"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -103,13 +105,14 @@ func TestUploadBeyondTheQuotaNeedsASlot(t *testing.T) {
 	t.Parallel()
 	const size = 24 << 20
 	v := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
-	replaceInFile(t, filepath.Join(v.Directory, config.FileName), "\nreturn_ttl:", "\nvisit_storage: {visit_mib: 8}\nreturn_ttl:")
+	replaceInFile(t, filepath.Join(v.Directory, config.FileName), "\nreturn_ttl:", "\nvisit_storage: {visit_mib: 8, source_mib: 8}\nreturn_ttl:")
 	v.RunCLI(t, "config", "apply")
 	v.drainFullMachine()
 	v.expectOnce("echo kept > /tmp/kept", "")
 	expectContains(t, runCommand(v.newSSHCommand("ssh", "target", "cat > /tmp/f"), strings.Repeat("x", size)), "No space left on device")
 	storedSize := v.runOnce("wc -c < /tmp/f")
 	v.expectOnce("cat /tmp/kept", "kept")
+	checkConcurrentUploadsShareABound(v.withSource(2), v.newVisitor(t, "ssh").withSource(2), v.newVisitor(t, "ssh").withSource(2))
 
 	v.RunCLI(t, "drain", "full-1", "--undo")
 	v.waitForFreeSlot()
@@ -117,4 +120,27 @@ func TestUploadBeyondTheQuotaNeedsASlot(t *testing.T) {
 	other := v.withSource(1)
 	digest := other.openMultiplexer().uploadRandomFile("/tmp/f", size)
 	other.expectOnce("sha256sum < /tmp/f", digest+"  -")
+}
+
+// Each emulator has its quota before any upload, and each upload alone fits in the source's 8 MiB.
+func checkConcurrentUploadsShareABound(visitors ...visitor) {
+	const size, sourceLimit, tolerance = 7 << 20, 8 << 20, 3 << 20
+	var multiplexers []*multiplexer
+	for _, v := range visitors {
+		multiplexers = append(multiplexers, v.openMultiplexer())
+		multiplexers[len(multiplexers)-1].runCommand("pwd")
+	}
+	var storedSize atomic.Int64
+	runInParallel(len(visitors), func(index int) string {
+		if session, err := multiplexers[index].client.NewSession(); err == nil {
+			session.Stdin = strings.NewReader(strings.Repeat("x", size))
+			_ = session.Run("cat > /tmp/f") // It fails at the bound.
+		}
+		fileSize, _ := strconv.ParseInt(visitors[index].runOnce("wc -c < /tmp/f"), 10, 64)
+		storedSize.Add(fileSize)
+		return ""
+	})
+	if stored := storedSize.Load(); stored < sourceLimit/2 || stored > int64(sourceLimit+len(visitors)*tolerance) {
+		visitors[0].t.Errorf("the source has stored %d bytes, expected about %d", stored, sourceLimit)
+	}
 }

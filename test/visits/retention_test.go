@@ -6,6 +6,7 @@ import (
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
+	"decoysplice/internal/lab/labtest"
 )
 
 // occupySlots keeps count escalated connections open, each from a source of its own.
@@ -26,12 +27,14 @@ func TestNoDepartedVisitIsResetWhileASlotIsFree(t *testing.T) {
 }
 
 // A visit with a running program yields only to others like it. It loses its files only if
-// no archive can hold them, which is the known issue journal-1.
+// the disk has no space for their archive, which is the known issue journal-1.
 func TestEvictedVisitIsRefused(t *testing.T) {
 	t.Parallel()
 	const sessionLimit, retentionLimit = 2, 20
-	v := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, FullSessionLimit: sessionLimit, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
-	v.expectOnce("name=$(printf %0200d 1); for _ in {1..25}; do /bin/mkdir $name; cd $name; done; cd; "+trigger, triggerReply)
+	failpoints := labtest.BuildWithFailpoints(t)
+	failpoints.Override("slot-store-size", 16<<20)
+	v := startCluster(t, lab.Options{Binary: failpoints.Binary, AgentCount: 1, FullCount: 1, FullSessionLimit: sessionLimit, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
+	v.expectOnce(trigger+"; head -c 4M /dev/urandom > /tmp/large", triggerReply)
 	for index := range retentionLimit + 2 {
 		writer := v.withSource(index)
 		writer.expectOnce("echo content > /tmp/f; "+startDaemon+trigger, triggerReply)

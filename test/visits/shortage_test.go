@@ -184,3 +184,17 @@ func TestKnownIssueOfATerminalThatCannotFollowIntoASlot(t *testing.T) {
 	}
 	v.expectOnce("cat /tmp/f", confirmed[0])
 }
+
+func TestFileInPlaceOfAHomeDirectoryPreventsNoHandoff(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t) // for a second user id
+	v := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
+	v.drainFullMachine()
+	v.expectOnce("echo kept > /home/admin", "")
+	admin := v.withLogin("admin", v.Password)
+	expectContains(t, admin.runOnce("pwd"), "/")
+	v.RunCLI(t, "drain", "full-1", "--undo")
+	v.waitForFreeSlot()
+	v.expectOnce(trigger+"; cat /home/admin; stat -c %U /home/admin", triggerReply+"\nkept\nroot")
+	expectContains(t, admin.runOnce("echo \"[$PWD $USER]\""), "[/ admin]")
+}

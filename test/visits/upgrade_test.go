@@ -29,7 +29,6 @@ func startDetachedLab(t *testing.T, binary, directory string, arguments ...strin
 	return &cluster{Lab: labtest.Adopt(t, opened, binary), unused: status.Services}
 }
 
-// Run it with: go test -tags upgrade ./test/visits -run TestVisitsOfTheRelease -release PATH
 func TestVisitsOfTheReleaseKeepTheirFiles(t *testing.T) {
 	testenv.ReserveCores(t, labtest.LabCoreCount)
 	const visitCount = 24 // The host keeps 20 in memory.

@@ -39,6 +39,7 @@ func (d *Deployment) ListPendingRestarts(previous *Deployment) (restarts []Pendi
 	addNames("tunnel_port", d.Steering.TunnelPort != previous.Steering.TunnelPort, slices.Concat(switches, proxies)...)
 	addNames("mtu", d.Steering.MTU != previous.Steering.MTU, slices.Concat(switches, proxies)...)
 	addNames("lease_grace_period", d.Sessions.LeaseGracePeriod != previous.Sessions.LeaseGracePeriod, slices.Concat(proxies, agents)...)
+	addNames("failover_timeout", d.Sessions.FailoverTimeout != previous.Sessions.FailoverTimeout, proxies...)
 	addNames("ack_gate", d.Sessions.AckGate != previous.Sessions.AckGate, proxies...)
 	addNames("packet_splice", d.Sessions.PacketSplice != previous.Sessions.PacketSplice, proxies...)
 	for _, node := range d.ListNodes() {

@@ -30,6 +30,9 @@ type Sessions struct {
 	StandbyTimeout time.Duration `yaml:"standby_timeout,omitempty"`
 	// TakeoverTimeout is how long a proxy may be silent before its standbys continue its sessions.
 	TakeoverTimeout time.Duration `yaml:"takeover_timeout,omitempty"`
+	// FailoverTimeout is how long a decoy's host may leave a probe unanswered before the sessions
+	// that wait for it are replayed elsewhere. It takes effect when a proxy starts.
+	FailoverTimeout time.Duration `yaml:"failover_timeout,omitempty"`
 	// DisableTakeover stops the commits from which a proxy continues a lost
 	// one's sessions. It saves a few percent of a proxy's CPU time, and all of those
 	// sessions are reset instead. Set it only to measure that; see journal/takeover.md.
@@ -50,6 +53,7 @@ func (s *Sessions) validate(v validator) {
 	applyPositiveDefault(v, "source_connection_limit", &s.SourceConnectionLimit, max(s.ConnectionLimit, 1))
 	applyPositiveDefault(v, "transcript_limit_mib", &s.TranscriptLimitMiB, 1024)
 	applyPositiveDefault(v, "transcript_total_mib", &s.TranscriptTotalMiB, 8*max(s.TranscriptLimitMiB, 1024))
+	applyPositiveDefault(v, "failover_timeout", &s.FailoverTimeout, 300*time.Millisecond)
 	applyPositiveDefault(v, "lease_grace_period", &s.LeaseGracePeriod, 30*time.Second)
 	applyPositiveDefault(v, "standby_timeout", &s.StandbyTimeout, 150*time.Millisecond)
 	applyPositiveDefault(v, "takeover_timeout", &s.TakeoverTimeout, 400*time.Millisecond)

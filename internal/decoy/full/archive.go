@@ -30,6 +30,8 @@ type sandboxHeader struct {
 	// IsShutDown makes the restored slot show a reboot. BootTime is that of an earlier one.
 	IsShutDown bool      `json:"shut_down,omitempty"`
 	BootTime   time.Time `json:"boot_time,omitzero"`
+	// HasDump is set if the result of the server's dumpScript has all confirmed writes.
+	HasDump bool `json:"dump,omitempty"`
 }
 
 // layerVersion tells a layer from one that was made again at its path.
@@ -53,7 +55,7 @@ func (s *sandboxSlot) Save(ctx context.Context, store decoy.StoreFunc) (err erro
 	if slices.ContainsFunc(s.sandbox.ListPrograms(), s.isForeignProgram) {
 		return decoy.ErrSlotBusy
 	}
-	header, err := s.encodeHeader(ctx, false)
+	header, err := s.encodeHeader(ctx, sandboxHeader{})
 	if err != nil {
 		return err
 	}
@@ -72,7 +74,8 @@ func (s *sandboxSlot) Save(ctx context.Context, store decoy.StoreFunc) (err erro
 
 // ShutDown implements decoy.RebootableSlot.
 func (s *sandboxSlot) ShutDown(ctx context.Context, store decoy.StoreFunc) error {
-	header, err := s.encodeHeader(ctx, true)
+	hasDump, _ := s.dumpMemory(ctx) // The files of a broken server are saved too.
+	header, err := s.encodeHeader(ctx, sandboxHeader{IsShutDown: true, HasDump: hasDump})
 	if err != nil {
 		return err
 	}
@@ -100,12 +103,11 @@ func storeSandbox(ctx context.Context, store decoy.StoreFunc, header []byte, sav
 	})
 }
 
-func (s *sandboxSlot) encodeHeader(ctx context.Context, isShutDown bool) ([]byte, error) {
-	kernel, err := s.sandbox.ReadKernelState(ctx)
-	if err != nil {
+func (s *sandboxSlot) encodeHeader(ctx context.Context, header sandboxHeader) (_ []byte, err error) {
+	if header.Kernel, err = s.sandbox.ReadKernelState(ctx); err != nil {
 		return nil, err
 	}
-	return s.completeHeader(sandboxHeader{Kernel: kernel, IsShutDown: isShutDown})
+	return s.completeHeader(header)
 }
 
 func (s *sandboxSlot) addSlotState(header *sandboxHeader) {
@@ -221,13 +223,18 @@ func openSavedLayers(versions []layerVersion) (layers []*sandbox.Layer, err erro
 // resumeSlot starts the server before the network, whose sinkhole would take its port.
 func (s *sandboxService) resumeSlot(ctx context.Context, slot *sandboxSlot, binding protocol.Binding, header sandboxHeader) error {
 	if header.IsShutDown && s.daemon != nil && s.daemon.rebootScript != "" {
-		if err := runBeforeBinding(ctx, slot.sandbox, s.daemon.buildCommand(s.daemon.rebootScript), nil); err != nil {
+		if err := runBeforeBinding(ctx, slot.sandbox, s.daemon.buildCommand(s.daemon.rebootScript, fmt.Sprint("HAS_DUMP=", header.HasDump)), nil); err != nil {
 			return fmt.Errorf("reboot %s: %w", s.daemon.program, err)
 		}
 	}
 	if s.daemon != nil && s.daemon.bindScript == "" {
 		if err := runBeforeBinding(ctx, slot.sandbox, s.daemon.buildCommand(s.daemon.resumeScript), nil); err != nil {
 			return fmt.Errorf("start %s: %w", s.daemon.program, err)
+		}
+	}
+	if header.HasDump && s.daemon != nil {
+		if err := runBeforeBinding(ctx, slot.sandbox, s.daemon.buildCommand(s.daemon.loadScript), nil); err != nil {
+			return fmt.Errorf("load the rows of %s: %w", s.daemon.program, err)
 		}
 	}
 	if s.network != nil {

@@ -95,11 +95,24 @@ func TestSlotWithAFullDiskIsRestored(t *testing.T) {
 	expectMatch(t, client.runCommand("touch /tmp/new; rm /tmp/large && echo removed"), "(?s)removed.*No space")
 }
 
+func TestPathsBeyondTheLimitOfSystemCallsAreRestored(t *testing.T) {
+	const creation = `perl -e 'chdir "/tmp"; open $top, ">", "top"; for $depth (1..2200) { $name = $depth % 100 ? "d" : "n" x 255; mkdir $name, 0750; chdir $name }
+		open $file, ">", "first"; print $file "deep\n"; symlink "first", "soft"; link "first", "second"; link "/tmp/top", "top"; link "first", "/tmp/z"'`
+	const listing = `cd /tmp; find . -printf '%d %f %M %n %T@ %l\n' | sort | md5sum; find . -name second -printf '%d %n ' -execdir cat {} \;; cat z`
+	machine, binding := startMachine(t, Options{}), newBinding("ssh", "root")
+	slot := acquireSlot(t, machine, binding)
+	client := openShell(t, slot, binding)
+	client.expectOutput(creation, "")
+	expected := client.runCommand(listing)
+	expectMatch(t, expected, "\n2201 3 deep\ndeep\n$")
+	openShell(t, restoreSnapshot(t, machine, binding, takeSnapshot(t, slot)), binding).expectOutput(listing, expected)
+	openShell(t, saveAndRestore(t, machine, slot, binding), binding).expectOutput(listing, expected)
+}
+
 func TestShellWithStateOutsideItsFilesIsNotSaved(t *testing.T) {
 	machine, binding := startMachine(t, Options{}), newBinding("ssh", "root")
 	for reason, command := range map[string]string{
 		"busy": "sleep 999 &>/dev/null &", "cron": "echo '* * * * * root date' > /etc/cron.d/job", "shm": "ipcmk -M 1",
-		"too long": "name=$(printf %0200d 1); for _ in {1..25}; do mkdir $name; cd $name; done",
 	} {
 		slot := acquireSlot(t, machine, binding)
 		client := openShell(t, slot, binding)

@@ -46,6 +46,9 @@ type daemon struct {
 	stopScript, resumeScript string
 	// rebootScript is optional. It precedes resumeScript after a shutdown, and fails if that has emptied a table.
 	rebootScript string
+	// dumpScript is optional. It copies the rows that only memory holds to files, and then prints "dumped".
+	// In that case rebootScript gets HAS_DUMP=true, and loadScript follows resumeScript.
+	dumpScript, loadScript string
 	// clientScript is set for a database. It defines run_sql for the other scripts.
 	clientScript string
 	// settingsScript defines functions for accountScript.
@@ -76,7 +79,7 @@ var (
 		templateScript: "mariadb-template.sh", startScript: "mariadb-start.sh", clientScript: "mariadb-client.sh",
 		accountScript: "mariadb-account.sh", loginScript: "mariadb-login.sh", defaultLogin: "root",
 		stopScript: "mariadb-stop.sh", resumeScript: "mariadb-start.sh", rebootScript: "mariadb-reboot.sh", uuidScript: "mariadb-uuid.sh",
-		templateDirectory: "var/lib/mysql", flushScript: "mariadb-flush.sh",
+		templateDirectory: "var/lib/mysql", flushScript: "mariadb-flush.sh", dumpScript: "mariadb-dump.sh", loadScript: "mariadb-load.sh",
 	}
 	openSSHDaemon = daemon{
 		debianPackage: "openssh-server", programPattern: "/usr/sbin/sshd", user: "root", port: 22,
@@ -165,6 +168,9 @@ func readScript(name string) string {
 func (d *installedDaemon) start(ctx context.Context, box *sandbox.Sandbox) error {
 	if err := runBeforeBinding(ctx, box, d.buildCommand(d.startScript), nil); err != nil {
 		return fmt.Errorf("start %s: %w", d.program, err)
+	}
+	if d.bindScript != "" { // The other servers write only files that a recording ignores.
+		sandbox.WaitForFileClock()
 	}
 	return nil
 }

@@ -23,6 +23,7 @@ func TestSnapshotInterruptsNoSystemCall(t *testing.T) {
 		}
 		waitForCall()
 		takeSnapshot(t, slot)
+		stopAllThreads(t, slot)
 		waitForCall()
 		client.expectOutput("kill -USR2 $(</tmp/pid); until [ -s /tmp/result ]; do sleep 0.01; done; cat /tmp/result", "signal, Interrupted system call")
 	}

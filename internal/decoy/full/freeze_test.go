@@ -48,6 +48,12 @@ func TestSnapshotDuringTheStartOfAProgramKeepsTheSlot(t *testing.T) {
 	takeSnapshot(t, slot)
 }
 
+// stopAllThreads does what a snapshot does in a database, or after the threads have woken during an earlier one.
+func stopAllThreads(t *testing.T, slot decoy.Slot) {
+	t.Helper()
+	testenv.RequireNoError(t, slot.(*sandboxSlot).sandbox.RunFrozen(false, func() error { return nil }))
+}
+
 // Nothing reads the pipe, so the write would never return.
 func TestKnownIssueOfASnapshotThatShortensABlockedWrite(t *testing.T) {
 	t.Parallel()
@@ -55,6 +61,6 @@ func TestKnownIssueOfASnapshotThatShortensABlockedWrite(t *testing.T) {
 	slot := acquireSlot(t, machine, binding)
 	client := openShell(t, slot, binding)
 	client.runCommand(`mkfifo /tmp/pipe; perl -e 'open(F, "+<", "/tmp/pipe"); print syswrite(F, "x" x 1e6)' &>/tmp/result & head -c 1 /tmp/pipe`)
-	takeSnapshot(t, slot)
+	stopAllThreads(t, slot)
 	expectMatch(t, client.runCommand("until [ -s /tmp/result ]; do sleep 0.01; done; cat /tmp/result"), `^\d{4,6}$`)
 }

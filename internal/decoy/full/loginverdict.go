@@ -41,8 +41,13 @@ func (s *sandboxSlot) checkLogin(ctx context.Context, binding protocol.Binding, 
 		scriptResult <- s.sandbox.Run(ctx, command, scriptOutput)
 	}()
 	defer context.AfterFunc(ctx, func() { output.Close() })()
-	const maxLineSize = 16
-	line, _ := bufio.NewReader(io.LimitReader(output, maxLineSize)).ReadString('\n') // Without a line, the script has the error.
+	const maxOutputSize = 1024
+	lines := bufio.NewReader(io.LimitReader(output, maxOutputSize))
+	line, _ := lines.ReadString('\n') // Without a line, the script has the error.
+	methods, hasMethods := strings.CutPrefix(strings.TrimSpace(line), "methods ")
+	if hasMethods {
+		line, _ = lines.ReadString('\n')
+	}
 	port, err := strconv.ParseUint(strings.TrimSpace(line), 10, 16)
 	if err != nil {
 		return protocol.LoginVerdict{Account: map[string]protocol.AccountState{"refused\n": protocol.AccountRefused}[line]}, <-scriptResult
@@ -57,6 +62,9 @@ func (s *sandboxSlot) checkLogin(ctx context.Context, binding protocol.Binding, 
 	// A timeout closes the connection as PAM's denial does.
 	if err := errors.Join(err, <-scriptResult, ctx.Err()); err != nil {
 		return protocol.LoginVerdict{}, err
+	}
+	if hasMethods && strings.Contains(methods, ",") {
+		verdict.MethodLists = methods
 	}
 	return verdict, nil
 }

@@ -93,8 +93,8 @@ func TestDatabaseThatWasShutDownHasItsRows(t *testing.T) {
 func TestDatabaseThatARebootWouldEmptyIsNotRestored(t *testing.T) {
 	for name, c := range map[string]struct{ protocol, user, creation, script string }{
 		"unlogged":    {"postgres", "postgres", "CREATE UNLOGGED TABLE t AS SELECT 7", "pkill -KILL -x postgres"},
-		"memory":      {"mysql", "root", "CREATE TABLE t ENGINE=MEMORY SELECT 7", ":"},
-		"partitioned": {"mysql", "root", "CREATE TABLE t (v int) ENGINE=MEMORY PARTITION BY HASH (v) SELECT 7 AS v", ":"},
+		"memory":      {"mysql", "root", "CREATE TABLE t ENGINE=MEMORY SELECT 7", "kill -KILL $(</run/mysqld/mysqld.pid)"},
+		"partitioned": {"mysql", "root", "CREATE TABLE t (v int) ENGINE=MEMORY PARTITION BY HASH (v) SELECT 7 AS v", "kill -KILL $(</run/mysqld/mysqld.pid)"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			machine, binding := startMachine(t, newDatabaseOptions(t, c.protocol)), newBinding(c.protocol, c.user)

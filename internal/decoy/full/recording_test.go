@@ -3,6 +3,7 @@ package full
 import (
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/sandbox/audit"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/adapters"
 	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/shell"
 )
@@ -204,5 +206,35 @@ func BenchmarkRecording(b *testing.B) {
 			}
 			b.ReportMetric(float64(measureCPUTime()-before)/float64(b.N), "cpu-ns/op")
 		})
+	}
+}
+
+func TestRealOpenSSHReportsOnlyTheProgramsOfItsSessions(t *testing.T) {
+	requireHostRoot(t)
+	t.Parallel()
+	var mutex sync.Mutex
+	var reports []string
+	addReport := func(activity event.Activity) bool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		switch details := activity.(type) {
+		case event.Program:
+			reports = append(reports, strings.Join(details.Arguments, " "))
+		case event.FileChange:
+			reports = append(reports, details.Path)
+		}
+		return true
+	}
+	machine := startMachine(t, Options{
+		Protocols: []string{"ssh"}, Real: true, Adapters: adapters.New(nil),
+		NewDestination: func(string) audit.Destination { return audit.Destination{Report: addReport} },
+	})
+	binding := newBinding("ssh", "root")
+	slot := acquireSlot(t, machine, binding)
+	openShell(t, slot, binding).submitCommand(0, "nproc")
+	openShell(t, slot, binding).submitCommand(0, "uname -snrvm")
+	slot.Close()
+	if expected := []string{"bash -c nproc", "nproc", "bash -c uname -snrvm", "uname -snrvm"}; !slices.Equal(reports, expected) {
+		t.Errorf("the reports are %q, expected %q", reports, expected)
 	}
 }

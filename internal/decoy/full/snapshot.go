@@ -20,7 +20,7 @@ import (
 // A snapshot has the format of an archive, but depends only on the image. It includes the files of a
 // database's template, because each host makes its own with another system identifier.
 
-// flushTimeout bounds a flushScript, for which a login may have to wait.
+// flushTimeout bounds a flushScript or dumpScript, for which a login may have to wait.
 const flushTimeout = 3 * time.Second
 
 // RestoreSnapshot is Restore for the untrusted result of decoy.SnapshotSlot or of ConvertArchive on any machine.
@@ -84,33 +84,58 @@ func (s *sandboxSlot) WriteSnapshot(ctx context.Context, hasSession bool, snapsh
 		return decoy.ErrSlotBusy
 	}
 	if mustStop {
-		// The rows matter more than that ALTER SYSTEM takes effect before a reload.
-		if err := s.daemon.stop(ctx, s.sandbox, "MAY_RELOAD=true", "LOGIN_USER="+s.daemon.defaultLogin); err != nil {
+		if err := s.daemon.stop(ctx, s.sandbox, "KEEPS_CONFIGURATION=true", "LOGIN_USER="+s.daemon.defaultLogin); err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, s.daemon.resume(ctx, s.sandbox)) }()
 	}
-	return s.sandbox.RunFrozen(func() (err error) {
-		header := sandboxHeader{IsShutDown: !s.sandbox.IsIdle(ctx)}
+	hasDump, err := s.dumpMemory(ctx)
+	if err != nil {
+		return err
+	}
+	// The threads of a database wake too often to be spared.
+	err = s.sandbox.RunFrozen(s.daemon == nil || s.daemon.flushScript == "", func() (err error) {
+		header := sandboxHeader{IsShutDown: !s.sandbox.IsIdle(ctx), HasDump: hasDump}
 		if header.Kernel, err = s.sandbox.ReadKernelState(ctx); err != nil {
 			return err
 		}
 		s.addSlotState(&header)
 		return writeSnapshot(ctx, s.sandbox, s.daemon, header, snapshot)
 	})
+	if errors.Is(err, sandbox.ErrWoken) {
+		return decoy.ErrSnapshotTorn
+	}
+	return err
 }
 
 func (s *sandboxSlot) flushServer(ctx context.Context) (mustStop bool, _ error) {
-	if s.daemon == nil || s.daemon.flushScript == "" {
+	if s.daemon == nil {
 		return false, nil
+	}
+	output, err := s.runFlushScript(ctx, s.daemon.flushScript)
+	return output == "stop", err
+}
+
+func (s *sandboxSlot) dumpMemory(ctx context.Context) (hasDump bool, _ error) {
+	if s.daemon == nil {
+		return false, nil
+	}
+	output, err := s.runFlushScript(ctx, s.daemon.dumpScript)
+	return output == "dumped", err
+}
+
+// runFlushScript does nothing if scriptName is empty.
+func (s *sandboxSlot) runFlushScript(ctx context.Context, scriptName string) (output string, _ error) {
+	if scriptName == "" {
+		return "", nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
-	output, err := s.runLoginScript(ctx, s.daemon, s.daemon.flushScript, "LOGIN_USER="+s.daemon.defaultLogin)
+	printed, err := s.runLoginScript(ctx, s.daemon, scriptName, "LOGIN_USER="+s.daemon.defaultLogin)
 	if err != nil {
-		return false, fmt.Errorf("flush %s: %w", s.daemon.program, err)
+		return "", fmt.Errorf("flush %s: %w", s.daemon.program, err)
 	}
-	return strings.TrimSpace(string(output)) == "stop", nil
+	return strings.TrimSpace(string(printed)), nil
 }
 
 // WriteSnapshot implements decoy.SnapshotSlot.

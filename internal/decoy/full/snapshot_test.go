@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,13 +19,27 @@ import (
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/adapters"
+	"decoysplice/internal/protocol/shell"
 )
 
 func takeSnapshot(t testing.TB, slot decoy.Slot) *bytes.Buffer {
 	t.Helper()
 	var snapshot bytes.Buffer
-	testenv.RequireNoError(t, slot.(decoy.SnapshotSlot).WriteSnapshot(t.Context(), false, &snapshot))
+	testenv.RequireNoError(t, writeWholeSnapshot(t, slot, func() io.Writer {
+		snapshot.Reset()
+		return &snapshot
+	}))
 	return &snapshot
+}
+
+// writeWholeSnapshot repeats a torn snapshot as a host does.
+func writeWholeSnapshot(t testing.TB, slot decoy.Slot, openOutput func() io.Writer) (err error) {
+	for range 3 {
+		if err = slot.(decoy.SnapshotSlot).WriteSnapshot(t.Context(), false, openOutput()); !errors.Is(err, decoy.ErrSnapshotTorn) {
+			break
+		}
+	}
+	return err
 }
 
 func restoreSnapshot(t testing.TB, machine *Machine, binding protocol.Binding, snapshot io.Reader) decoy.Slot {
@@ -71,7 +86,7 @@ func TestSnapshotFreezesProgramsUnnoticed(t *testing.T) {
 		testenv.WaitUntil(t, name+": the job runs", func() bool { return strings.HasPrefix(client.runCommand("ls /tmp"), "a") })
 		_, closed := io.Pipe()
 		closed.Close()
-		if err := slot.(decoy.SnapshotSlot).WriteSnapshot(t.Context(), false, bufio.NewWriter(closed)); !errors.Is(err, io.ErrClosedPipe) {
+		if err := writeWholeSnapshot(t, slot, func() io.Writer { return bufio.NewWriter(closed) }); !errors.Is(err, io.ErrClosedPipe) {
 			t.Fatalf("%s: WriteSnapshot returned %v, expected the error of its output", name, err)
 		}
 		seenNames := map[string]bool{}
@@ -173,7 +188,7 @@ func BenchmarkSnapshot(b *testing.B) {
 			for b.Loop() {
 				compressed.Reset()
 				encoder.Reset(&compressed)
-				testenv.RequireNoError(b, errors.Join(slot.(decoy.SnapshotSlot).WriteSnapshot(b.Context(), false, encoder), encoder.Close()))
+				testenv.RequireNoError(b, errors.Join(writeWholeSnapshot(b, slot, func() io.Writer { return encoder }), encoder.Close()))
 			}
 			b.ReportMetric(float64(compressed.Len()), "bytes")
 			snapshot, startTime := takeSnapshot(b, slot), time.Now()
@@ -181,5 +196,36 @@ func BenchmarkSnapshot(b *testing.B) {
 			restoreSnapshot(b, machine, binding, snapshot)
 			b.ReportMetric(float64(time.Since(startTime).Milliseconds()), "restore-ms")
 		})
+	}
+}
+
+// wakingWriter calls wake before its first write, and discards all.
+type wakingWriter struct{ wake func() }
+
+func (w wakingWriter) Write(data []byte) (int, error) {
+	w.wake()
+	return len(data), nil
+}
+
+func TestSnapshotLeavesABlockedWriteAloneAndDetectsItsEnd(t *testing.T) {
+	t.Parallel()
+	machine, binding := startMachine(t, Options{}), newBinding("ssh", "root")
+	slot := acquireSlot(t, machine, binding)
+	client := openShell(t, slot, binding)
+	client.runCommand(`mkfifo /tmp/pipe; perl -e 'open(F, "+<", "/tmp/pipe"); print syswrite(F, "x" x 1e6)' &>/tmp/result & head -c 1 /tmp/pipe`)
+	client.runCommand(`until grep -q ') S ' /proc/$(pgrep perl)/stat; do :; done`)
+	takeSnapshot(t, slot)
+	client.expectOutput("timeout 60 head -c 999999 /tmp/pipe | wc -c; until [ -s /tmp/result ]; do sleep 0.01; done; cat /tmp/result", "999999\n1000000")
+
+	reader := openShell(t, slot, binding)
+	reader.startChannel(shell.Setup{}, shell.KindExec, "echo $$ >/tmp/pid; echo ready; read; echo woken")
+	reader.readUntil("ready")
+	client.runCommand(`until grep -q ') S ' /proc/$(</tmp/pid)/stat; do :; done`)
+	wake := sync.OnceFunc(func() {
+		reader.send(shell.KindData, 0, "\n")
+		reader.readUntil("woken")
+	})
+	if err := slot.(decoy.SnapshotSlot).WriteSnapshot(t.Context(), false, wakingWriter{wake}); !errors.Is(err, decoy.ErrSnapshotTorn) {
+		t.Errorf("WriteSnapshot returned %v, expected ErrSnapshotTorn", err)
 	}
 }

@@ -1,8 +1,6 @@
 package full
 
 import (
-	"fmt"
-	"io"
 	"sync"
 	"testing"
 
@@ -56,26 +54,4 @@ func TestSnapshotIsNotInTheGeneralLog(t *testing.T) {
 	expectMatch(t, runQueries(t, slot, binding, "SET GLOBAL log_output = 'TABLE', GLOBAL general_log = 1", "FLUSH STATUS"), "^$")
 	takeSnapshot(t, slot)
 	expectMatch(t, runQueries(t, slot, binding, "SELECT group_concat(argument) FROM mysql.general_log WHERE argument RLIKE 'flus[h]'"), "^FLUSH STATUS$")
-}
-
-func TestSnapshotHasUnloggedRowsAfterAlterSystem(t *testing.T) {
-	t.Parallel()
-	machine, binding := startMachine(t, newDatabaseOptions(t, "postgres")), newBinding("postgres", "postgres")
-	slot := acquireSlot(t, machine, binding)
-	expectMatch(t, runQueries(t, slot, binding, "CREATE UNLOGGED TABLE u AS SELECT 8 AS v", "ALTER SYSTEM SET work_mem = '8MB'"), "^$")
-	for _, current := range []decoy.Slot{restoreSnapshot(t, machine, binding, takeSnapshot(t, slot)), slot} {
-		expectMatch(t, runQueries(t, current, binding, "SELECT v || current_setting('work_mem') FROM u"), "^88MB$")
-	}
-}
-
-func TestKnownIssueOfAnUnloggedTableWithASettingThatNeedsARestart(t *testing.T) {
-	t.Parallel()
-	binding := newBinding("postgres", "postgres")
-	slot := acquireSlot(t, startMachine(t, newDatabaseOptions(t, "postgres")), binding)
-	expectMatch(t, runQueries(t, slot, binding, "CREATE UNLOGGED TABLE u AS SELECT 8"), "^$")
-	for _, setting := range []string{"port = 1", "ssl_key_file = 'absent'"} {
-		expectMatch(t, runQueries(t, slot, binding, "ALTER SYSTEM RESET ALL", "ALTER SYSTEM SET "+setting), "^$")
-		expectMatch(t, fmt.Sprint(slot.(decoy.SnapshotSlot).WriteSnapshot(t.Context(), false, io.Discard)), "postgresql.auto.conf has changed")
-		expectMatch(t, runQueries(t, slot, binding, "TABLE u"), "^8$")
-	}
 }

@@ -115,11 +115,15 @@ func Restore(ctx context.Context, options Options, archive io.Reader) (*Sandbox,
 		return nil, err
 	}
 	restored.isRestored = true
-	// A recording reports each file that is not older than the next Bind.
+	WaitForFileClock()
+	return restored, nil
+}
+
+// WaitForFileClock makes all files older than the next Bind, so that a recording does not report them.
+func WaitForFileClock() {
 	for endTime := time.Now(); !audit.GetFileClock().After(endTime); {
 		time.Sleep(time.Millisecond)
 	}
-	return restored, nil
 }
 
 // SetKernelState follows the Bind of a restored sandbox.

@@ -16,23 +16,32 @@ import (
 const (
 	// freezeTimeout bounds the wait for all threads to stop.
 	freezeTimeout = 2 * time.Second
+	// wakeFailureLimit is the number of calls with ErrWoken after which all threads are stopped.
+	wakeFailureLimit = 2
 	// A thread that sleeps uninterruptibly after vforkTimeout waits for a frozen child. It stops before it next runs.
 	vforkTimeout, freezePollInterval = 100 * time.Millisecond, 200 * time.Microsecond
 )
 
 // RunFrozen calls run while no program of the sandbox executes. It uses ptrace, because SIGSTOP
 // would be reported to a shell with job control, and a freezer needs a delegated cgroup.
-func (s *Sandbox) RunFrozen(run func() error) error {
+//
+// A stop shortens a blocked write and restarts a timeout. With sparesSleepers, a sleeping thread is not stopped,
+// and the result is ErrWoken if it has run. No third call in a row returns that. Calls must not overlap.
+func (s *Sandbox) RunFrozen(sparesSleepers bool, run func() error) error {
 	if _, err := os.Stat("/proc/thread-self/children"); err != nil {
 		return fmt.Errorf("the kernel lacks CONFIG_PROC_CHILDREN: %w", err)
+	}
+	sleepers := &s.sleepers
+	if sleepers.activities = map[int]string{}; !sparesSleepers {
+		sleepers.failureCount = wakeFailureLimit
 	}
 	result := make(chan error, 1)
 	var tracerID int
 	go runOnExitingThread(func() {
 		tracerID = unix.Gettid()
-		err := freezeDescendants(s.process.Pid)
+		err := freezeDescendants(s.process.Pid, sleepers)
 		if err == nil {
-			err = run()
+			err = sleepers.checkResult(run())
 		}
 		result <- err
 	})
@@ -62,7 +71,7 @@ func runOnExitingThread(run func()) {
 }
 
 // freezeDescendants repeats its walk until that finds no new thread, since a thread can fork before it stops.
-func freezeDescendants(pid int) error {
+func freezeDescendants(pid int, sleepers *sleeperState) error {
 	isVisited, startTime := map[int]bool{}, time.Now()
 	for {
 		var tracees []int
@@ -77,7 +86,9 @@ func freezeDescendants(pid int) error {
 				time.Sleep(freezePollInterval)
 				continue
 			}
-			isVisited[threadID] = true
+			if isVisited[threadID] = true; sleepers.leaveAsleep(threadID) {
+				continue
+			}
 			switch err := interruptThread(threadID); {
 			case err == nil:
 				tracees = append(tracees, threadID)

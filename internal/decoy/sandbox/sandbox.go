@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -55,9 +56,11 @@ type Options struct {
 
 // instance is the guest process and its namespaces, which outlast a reset.
 type instance struct {
-	options       Options
-	process       *os.Process
-	hostID        int
+	options Options
+	process *os.Process
+	hostID  int
+	// startTime precedes the times of all files that are in no layer.
+	startTime     time.Time
 	procDirectory procDirectory
 	processes     processTable
 	group         cgroup.Group
@@ -76,6 +79,7 @@ type instance struct {
 // Sandbox is a running sandbox, from its start or a reset until the next reset. It
 // is safe for concurrent use.
 type Sandbox struct {
+	sleepers sleeperState
 	*instance
 	control *controlConn
 	// ctx ends at a reset, or when the guest has exited.
@@ -98,6 +102,8 @@ type Sandbox struct {
 	// sessionCount counts the calls of AddState.
 	sessionCount  atomic.Int64
 	appliedDeltas appliedDeltas
+	// checkTime is the end of the latest state check, which sets the times of files, in Unix nanoseconds.
+	checkTime atomic.Int64
 }
 
 func newSandbox(running *instance, conn *controlConn) *Sandbox {
@@ -132,7 +138,7 @@ func startGuest(ctx context.Context, options Options, archive *os.File) (*Sandbo
 		return nil, fmt.Errorf("start sandbox: %w", err)
 	}
 	guestContext, reportExit := context.WithCancelCause(context.Background())
-	sandbox := newSandbox(&instance{options: options, process: process, hostID: launch.HostID, guestContext: guestContext}, conn)
+	sandbox := newSandbox(&instance{options: options, process: process, hostID: launch.HostID, startTime: audit.GetFileClock(), guestContext: guestContext}, conn)
 	sandbox.interceptor.RootHostID = launch.HostID
 	if launch.Account.UID != 0 {
 		sandbox.interceptor.RootHostID = -1
@@ -272,7 +278,11 @@ func (s *Sandbox) Bind(binding protocol.Binding, prepareNetwork func()) error {
 	if err != nil {
 		return fmt.Errorf("format the host keys: %w", err)
 	}
-	if request.Files = append(request.Files, hostKeys...); s.isRestored {
+	request.Files = append(request.Files, hostKeys...)
+	if HasIDRanges() {
+		s.interceptor.SetTimeCorrection(s.newTimeCorrection(slices.Clone(request.Files), s.options.Layout.GetFileTime(binding)).correctTimes)
+	}
+	if s.isRestored {
 		request.Files = removeArchivedFiles(request.Files)
 	}
 	s.bindTime, s.identityFiles, s.isReplacement = audit.GetFileClock(), request.Files, binding.IsReplacement

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"decoysplice/internal/decoy/sandbox/control"
 	"decoysplice/internal/decoy/statedelta"
@@ -136,6 +137,7 @@ func (s *sessionState) DescribeDifference() (string, error) {
 		return "", err
 	}
 	reply, err := s.sandbox.call(s.sandbox.ctx, &control.CheckFiles{SessionNumber: s.batch.SessionNumber, Step: control.CompareFiles}, 0)
+	s.sandbox.checkTime.Store(time.Now().UnixNano())
 	if err != nil || reply.Text != "" {
 		return reply.Text, err
 	}

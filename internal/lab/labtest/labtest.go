@@ -3,6 +3,7 @@ package labtest
 
 import (
 	"bytes"
+	"cmp"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -41,6 +42,8 @@ func Start(t testing.TB, options lab.Options) *Lab {
 	if options.Binary == "" {
 		options.Binary = Build(t)
 	}
+	// A saturated machine stalls a process for longer than the shipped timeout.
+	options.Sessions.FailoverTimeout = cmp.Or(options.Sessions.FailoverTimeout, 2*time.Second)
 	running, err := startWithSharedPersona(t, options)
 	if err != nil {
 		KeepLogs(t, options.Directory)

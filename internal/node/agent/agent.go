@@ -141,16 +141,16 @@ func (h proxyHandler) Open(ctx context.Context, request link.OpenRequest) (sessi
 
 // ForwardProbe implements link.ProbeForwarder. An external host has no link, so
 // the agent answers for it.
-func (h proxyHandler) ForwardProbe(ctx context.Context, decoyName string) {
+func (h proxyHandler) ForwardProbe(ctx context.Context, decoyName string) (isAnswered bool) {
 	member := h.agent.table.findDecoy(decoyName)
 	if member == nil {
-		return
+		return true
 	}
 	if bundled, ok := member.host.backend.(*bundledBackend); ok {
-		if client := bundled.client.Load(); client != nil {
-			client.Probe(ctx, decoyName)
-		}
+		client := bundled.client.Load()
+		return client != nil && client.Probe(ctx, decoyName)
 	}
+	return true
 }
 
 func (h proxyHandler) HandleFrame(frame link.Frame) error {

@@ -18,6 +18,7 @@ import (
 
 	"decoysplice/internal/base/atomicfile"
 	"decoysplice/internal/base/exactjson"
+	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/base/filelock"
 	"decoysplice/internal/decoy/full"
 	"decoysplice/internal/link"
@@ -136,7 +137,7 @@ func (s *slotStore) encodeArchive(encoder *zstd.Encoder, header archiveHeader, w
 	if err != nil {
 		return nil, err
 	}
-	capacity := min(maxStoreSize, int64(disk.Blocks)*disk.Bsize/fileSystemDivisor)
+	capacity := min(failpoint.Override("slot-store-size", int64(maxStoreSize)), int64(disk.Blocks)*disk.Bsize/fileSystemDivisor)
 	encoder.Reset(&limitedWriter{output: file, limit: min(capacity-s.usedSize.Load(), int64(disk.Bavail)*disk.Bsize) / archiveDivisor})
 	if _, err = encoder.Write(append(line, '\n')); err == nil {
 		err = write(encoder)

@@ -32,10 +32,13 @@ func (a *agentHandler) openSnapshot(ctx context.Context, request link.OpenReques
 		return nil, context.Cause(ctx)
 	}
 	conn := new(snapshotConn)
-	file, err := store.encodeArchive(encoder, slot.getHeader(), func(snapshot io.Writer) (err error) {
-		conn.generation, err = slot.writeSnapshot(request.IdleSession, snapshot)
-		return err
-	})
+	file, err := (*os.File)(nil), decoy.ErrSnapshotTorn
+	for errors.Is(err, decoy.ErrSnapshotTorn) {
+		file, err = store.encodeArchive(encoder, slot.getHeader(), func(snapshot io.Writer) (err error) {
+			conn.generation, err = slot.writeSnapshot(request.IdleSession, snapshot)
+			return err
+		})
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -72,9 +72,7 @@ func (c *connection) openLease(ctx context.Context, request pool.Request) (*pool
 // addCallbacks completes a request, which is stored as plain data.
 func (r *relay) addCallbacks(request pool.Request) pool.Request {
 	request.EncodeHostKeys = r.encodeHostKeys
-	if request.Tier == protocol.Full {
-		request.HandleSuspicion = r.wakeMachine
-	}
+	request.HandleSuspicion = r.wakeMachine
 	return request
 }
 

@@ -87,6 +87,7 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	defer s.closeCapture()
 	s.decoys = pool.New(pool.Options{
 		Machine: node.Machine, GracePeriod: state.Deployment.Sessions.LeaseGracePeriod, TLS: credentials.ClientConfig(pki.RoleAgent),
+		FailoverTimeout:  state.Deployment.Sessions.FailoverTimeout,
 		HandleArchiveJob: func(job link.ArchiveJob) { s.archiver.StartJob(job) },
 	})
 	defer s.decoys.Close()

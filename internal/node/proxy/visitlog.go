@@ -25,10 +25,13 @@ func (e *effects) GetStatus() session.VisitStatus {
 	status, sessionID := e.visit.member.GetStatus(), e.binding.SessionID
 	return session.VisitStatus{
 		Version: status.Version, QueuedSize: status.QueuedBytes, RemainingSize: status.RemainingBytes,
-		IsTokenUnconfirmed: !status.HasToken, IsContended: status.IsContended, IsSplit: status.IsSplit, MayReunite: status.MayReunite(sessionID),
+		IsTokenUnconfirmed: !status.HasToken, LacksQuorum: !status.HasQuorum, IsContended: status.IsContended, IsSplit: status.IsSplit, MayReunite: status.MayReunite(sessionID),
 		HasHiddenWrites: status.Pin.HasOtherWriter(sessionID), HasUnloggedWrites: status.Pin.PreventsHandoff(sessionID) && !status.HasSlot(),
 	}
 }
+
+// RefreshStatus implements session.Visit.
+func (e *effects) RefreshStatus() { e.visit.member.RefreshViews() }
 
 // AppendDelta implements session.Visit.
 func (e *effects) AppendDelta(version uint64, delta protocol.Delta, isWrite bool) {

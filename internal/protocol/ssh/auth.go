@@ -46,6 +46,7 @@ type authenticator struct {
 	// verdict is that on the latest valid credential. verdictKey is set if that was a public key.
 	verdict    protocol.LoginVerdict
 	verdictKey []byte
+	methods    methodProgress
 	// debugTexts are sent after a successful login.
 	debugTexts []string
 }
@@ -166,7 +167,7 @@ func (a *authenticator) handlePassword(fields *wire.Reader) error {
 		a.recordRefusal("password change", newPassword)
 		return a.sendFailure(methodPassword, persona.PhaseLoginQuery)
 	case a.checkPassword(methodPassword, password):
-		return a.sendSuccess()
+		return a.acceptCredential(methodPassword)
 	default:
 		return a.sendFailure(methodPassword, persona.PhaseFailedLogin)
 	}
@@ -183,8 +184,9 @@ func (a *authenticator) checkPassword(method, password string) bool {
 	if isValid {
 		a.verdict, a.verdictKey = a.askServer(stored, protocol.LoginQuery{Method: protocol.LoginByPassword}), nil
 	}
-	a.host.Record(event.Login{Method: method, User: a.sentUser, Credential: password, Success: isValid && a.verdict.Account == protocol.AccountAccepted})
-	return isValid && a.verdict.Account != protocol.AccountRefused
+	a.host.Record(event.Login{Method: method, User: a.sentUser, Credential: password, Success: isValid && a.completesLogin(method)})
+	_, isAccepted := a.matchMethod(method)
+	return isValid && isAccepted
 }
 
 // handleInteractive follows sshd with PAM, which asks for the password and, if
@@ -223,7 +225,7 @@ func (a *authenticator) handleEmptyResponse(fields *wire.Reader) error {
 	if fields.ReadUint32() != 0 || fields.CheckEnd() != nil {
 		return wire.ErrMalformed
 	}
-	return a.sendSuccess()
+	return a.acceptCredential(methodInteractive)
 }
 
 func (a *authenticator) sendFailure(method string, phase persona.Phase) error {
@@ -234,7 +236,7 @@ func (a *authenticator) sendFailure(method string, phase persona.Phase) error {
 	if a.failureCount >= a.settings.maxAuthTries {
 		return a.sendDisconnect(tooManyFailuresText)
 	}
-	a.sendPacket(a.startPacket(wire.UserAuthFailure).AppendText(strings.Join(a.settings.authMethods, ",")).AppendBool(false))
+	a.sendMethods(false)
 	return nil
 }
 

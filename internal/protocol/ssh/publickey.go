@@ -49,10 +49,10 @@ func (a *authenticator) handlePublicKey(method string, request []byte, fields *w
 	}
 	signedData := slices.Concat(wire.Buffer{}.AppendBytes(a.SessionID), wire.Buffer{wire.UserAuthRequest}, signedFields)
 	isValid := isAuthorized && verifySignature(key, algorithm, signedData, signature)
-	a.host.Record(event.Login{Method: methodPublicKey, User: a.sentUser, Credential: formatPublicKey(blob), Success: isValid && a.verdict.Account == protocol.AccountAccepted})
+	a.host.Record(event.Login{Method: methodPublicKey, User: a.sentUser, Credential: formatPublicKey(blob), Success: isValid && a.completesLogin(methodPublicKey)})
 	if isValid {
-		a.keyOptions = options
-		return a.sendSuccess()
+		a.keyOptions, a.methods.usedKeys = options, append(a.methods.usedKeys, string(blob))
+		return a.acceptCredential(methodPublicKey)
 	}
 	return a.sendFailure(method, persona.PhaseLoginQuery)
 }
@@ -90,7 +90,12 @@ func (a *authenticator) authorizeKey(blob []byte) (options keyOptions, isAuthori
 	if !isAuthorized {
 		options, isAuthorized = a.findAuthorizedKey(a.getPersonaKeyFile(), blob)
 	}
-	return options, isAuthorized && a.service == connectionService && a.getKeyVerdict(blob, nil).Account != protocol.AccountRefused
+	if !isAuthorized || a.service != connectionService || slices.Contains(a.methods.usedKeys, string(blob)) {
+		return options, false
+	}
+	a.getKeyVerdict(blob, nil)
+	_, isAuthorized = a.matchMethod(methodPublicKey)
+	return options, isAuthorized
 }
 
 // getKeyVerdict asks once for a key's query and its signed request.

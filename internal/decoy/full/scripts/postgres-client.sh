@@ -16,3 +16,18 @@ run_sql() {
 format_initial_secret() { echo "'SCRAM-SHA-256\$4096:' || encode(decode(md5($1), 'hex'), 'base64') || '\$' || $1"; }
 derive_key() { echo "encode(sha256(('$1' || system_identifier || md5(:'name'))::bytea), 'base64')"; }
 select_initial_secret() { echo "(SELECT $(format_initial_secret "$(derive_key stored) || ':' || $(derive_key server)") FROM pg_control_system())"; }
+version=${PROGRAM%/bin/postgres}
+data=/var/lib/postgresql/${version##*/}/main
+# shellcheck disable=SC2034 # The other scripts use it.
+log=/var/log/postgresql/postgresql-${version##*/}-main.log
+# boot_copies has the configuration_files as of the machine's boot. A slot of release 8d213c5 lacks it.
+configuration_files=(postgresql.conf postgresql.auto.conf pg_hba.conf server.key server.crt PG_VERSION)
+boot_copies=$data/pg_stat_tmp/.boot
+copy_configuration() {
+	local name
+	rm -rf "$boot_copies"
+	mkdir -p "$boot_copies"
+	for name in "${configuration_files[@]}"; do
+		[[ ! -f $data/$name ]] || cp -p "$data/$name" "$boot_copies"
+	done
+}

@@ -1,11 +1,26 @@
-version=${PROGRAM%/bin/postgres}
-data=/var/lib/postgresql/${version##*/}/main
-log=/var/log/postgresql/postgresql-${version##*/}-main.log
+# shellcheck disable=SC2154 # postgres-client.sh sets those variables.
 exec 3<> <(:) # never readable, so that read sleeps without a fork
 [[ -f $log && -w $log ]] || log=/dev/null
+# The server starts with the files of its boot, and then repeats the visit's reload, which survives any error in them.
+replaced_names=()
+restore_files() {
+	for name in "${replaced_names[@]}"; do
+		rm -f "$data/$name"
+		[[ ! -e $boot_copies/$name.changed ]] || mv -T "$boot_copies/$name.changed" "$data/$name"
+	done
+	replaced_names=()
+}
+trap restore_files EXIT
 # The server checks these modes only when it starts.
-read -r data_mode key_mode <<<"$(stat --printf='%a ' "$data" "$data/server.key")"
+data_mode=$(stat --format=%a "$data")
 chmod u+rw,go= "$data"
+for name in "${configuration_files[@]}"; do
+	[[ -f $boot_copies/$name && ( ! -f $data/$name || $data/$name -nt $boot_copies/$name || $data/$name -ot $boot_copies/$name ) ]] || continue
+	[[ ! -e $data/$name ]] || mv -T "$data/$name" "$boot_copies/$name.changed"
+	replaced_names+=("$name")
+	ln -sfT "$boot_copies/$name" "$data/$name"
+done
+key_mode=$(stat --dereference --format=%a "$data/server.key")
 [[ $key_mode == 600 ]] || chmod u+rw,go= "$data/server.key" # a recording reports a new change time
 log_size=$(stat --format=%s "$log")
 env --ignore-environment PATH="$PATH" LANG=C.UTF-8 "$PROGRAM" -D "$data" >>"$log" 2>&1 3<&- &
@@ -14,6 +29,11 @@ until [[ -s $data/postmaster.pid && $(<"$data/postmaster.pid") == *ready* ]]; do
 	kill -0 $server_pid || { tail "$log"; exit 1; }
 	read -t 0.01 -u 3 || true
 done
-chmod "$data_mode" "$data"
 [[ $key_mode == 600 ]] || chmod "$key_mode" "$data/server.key"
+restore_files
+chmod "$data_mode" "$data"
+if [[ -e $boot_copies/reloaded ]]; then
+	kill -HUP $server_pid
+	"${PROGRAM%/*}/pg_isready" --quiet || true # The server reloads before it accepts this connection.
+fi
 [[ ! -f $log ]] || truncate --size="$log_size" "$log" # it would show the restart

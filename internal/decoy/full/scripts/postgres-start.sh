@@ -1,6 +1,4 @@
-version=${PROGRAM%/bin/postgres}
-data=/var/lib/postgresql/${version##*/}/main
-log=/var/log/postgresql/postgresql-${version##*/}-main.log
+# shellcheck disable=SC2154 # postgres-client.sh sets those variables.
 env --ignore-environment PATH="$PATH" LANG=C.UTF-8 "$PROGRAM" -D "$data" >"$log" 2>&1 &
 server_pid=$!
 exec 3<> <(:) # never readable, so that read sleeps without a fork

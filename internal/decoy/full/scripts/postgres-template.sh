@@ -1,8 +1,7 @@
+# shellcheck disable=SC2154 # postgres-client.sh sets those variables.
 # Writes a PostgreSQL data directory at Debian's path. Every slot gets a copy in
 # memory, so it has small WAL segments and small buffers.
 bin=${PROGRAM%/*}
-version=${bin%/bin}
-data=/var/lib/postgresql/${version##*/}/main
 {
 	"$bin/initdb" --pgdata="$data" --auth=trust --locale=C.UTF-8 --wal-segsize=1 --no-sync
 	OPENSSL_CONF=/dev/null openssl req -x509 -newkey ed25519 -noenc -subj /CN=localhost -keyout "$data/server.key" -out "$data/server.crt"
@@ -27,5 +26,6 @@ data=/var/lib/postgresql/${version##*/}/main
 	(cd "$data" && cp --parents global/pg_internal.init base/*/pg_internal.init ../.cache)
 	"$bin/pg_ctl" stop --pgdata="$data"
 	"$bin/pg_resetwal" "$data"
+	copy_configuration
 } >/dev/null
 tar --create --directory=/ var/lib/postgresql

@@ -10,6 +10,7 @@ if $IS_KEY; then setting=pubkeyauthentication method=publickey; else setting=pas
 if ! $IS_KEY && [[ $(id -u -- "$LOGIN_USER") == 0 && $(read_setting permitrootlogin) == *-password ]]; then
 	! grep -qiE '^PermitRootLogin[ =]+"?(prohibit|without)-password' <<<"${restart_settings:-}" || exec echo refused
 fi
+echo "methods $(read_setting authenticationmethods)"
 options=()
 $IS_KEY || options=(-o RevokedKeys=none)
 # These settings have no Match block that could override the options.

@@ -33,7 +33,7 @@ const (
 )
 
 // ignoredPath matches what logins and the slots' own servers write.
-var ignoredPath = regexp.MustCompile(`^/(run/(utmp|motd\.dynamic(\.new)?)|var/log/(wtmp|lastlog|postgresql/.*\.log)|var/spool/postfix/.*|` +
+var ignoredPath = regexp.MustCompile(`^/(run/(utmp|sshd\.pid|motd\.dynamic(\.new)?)|var/log/(wtmp|lastlog|postgresql/.*\.log)|var/spool/postfix/.*|` +
 	`dev/shm/PostgreSQL\.\d+|run/postgresql/(\.s\.PGSQL\.\d+\.lock|\d+-main\.pid)|` +
 	`var/lib/postgresql/\d+/main/((base|global|pg_\w+)/.*|postmaster\.(pid|opts))|var/lib/mysql/((ib|aria_log|ddl_recovery)[^/]*|.*\.(ibd|frm|opt|M[AY][DI])))$`)
 

@@ -73,3 +73,8 @@ func (p *processTree) readsChannel(pid int) bool {
 func (p *processTree) hasNullInput(pid int) bool {
 	return p.ReadLink(fmt.Sprint(pid, "/fd/0")) == "/dev/null"
 }
+
+// isInSessionOfSSHD takes the id that the host has for a thread. A channel's program leads a session of its own.
+func (p *processTree) isInSessionOfSSHD(threadID int) bool {
+	return strings.Contains(p.ReadFile(fmt.Sprint(p.readStatus(p.convertThreadID(threadID)).session, "/stat")), " (sshd) ")
+}

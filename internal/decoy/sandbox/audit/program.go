@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,6 +24,14 @@ const (
 	recentCallLimit = 4096
 	pointerSize     = 8
 )
+
+const motdCommand = "/usr/bin/env -i PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin run-parts --lsbsysinit /etc/update-motd.d"
+
+// loginPrograms has the arguments of what the image's sshd runs for each login. A script that the visit adds to that is reported.
+var loginPrograms = map[string]bool{
+	"/usr/sbin/sshd -D -R": true, "sh -c " + motdCommand + " > /run/motd.dynamic.new": true, motdCommand: true,
+	"run-parts --lsbsysinit /etc/update-motd.d": true, "/etc/update-motd.d/10-uname": true, "uname -snrvm": true,
+}
 
 // systemCall is the content of /proc/PID/syscall for a waiting thread.
 type systemCall struct {
@@ -62,7 +71,9 @@ func (r *Recorder) addProgram(executable *os.File, threadID int) {
 	case unix.SYS_EXECVEAT:
 		program.Arguments, program.IsTruncated = readArguments(directory, call.third)
 	}
-	r.queueProgram(program, executable, threadID, started)
+	if !loginPrograms[strings.Join(program.Arguments, " ")] || !r.options.Causes.processes.isInSessionOfSSHD(threadID) {
+		r.queueProgram(program, executable, threadID, started)
+	}
 }
 
 // registerCall reports false for the later events of a call, which are its interpreters.

@@ -8,12 +8,16 @@ import (
 // TerminalDirectory is the only part of /dev that an archive lacks.
 const TerminalDirectory = "/dev/pts"
 
+// ModeSubtree is the Mode of an entry that is followed by a whole tree, which has the files of the
+// directory at its Path. That keeps paths below the limit of system calls.
+const ModeSubtree = 0o170000
+
 // ArchiveEntry is a record in the output of Save. Unlike the requests, it is stored on disk.
 // The format is not tar, because archive/tar writes neither sparse files nor sockets.
 type ArchiveEntry struct {
 	// Path is relative to its tree, and empty at the end of one.
 	Path string
-	// Mode includes the type. It is 0 for a hard link to Target.
+	// Mode includes the type. It is 0 for a hard link to Target, which is relative to the outermost tree.
 	Mode, UID, GID int
 	Target         string
 	// IsPartial marks the first of a directory's two entries, which enclose its files.

@@ -1,6 +1,7 @@
 package guest
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path"
@@ -103,14 +104,17 @@ func (g *guest) applyOperation(o statedelta.Operation, host string, checker *fil
 
 // addAccount returns the paths that it has changed.
 func (g *guest) addAccount(name string, creationTime time.Time) (paths []string, err error) {
-	if _, exists := control.FindAccount(readUntrusted("/etc/passwd"), name); exists {
+	account, exists := control.FindAccount(readUntrusted("/etc/passwd"), name)
+	if exists {
 		return nil, nil
 	}
-	account, err := g.ensureAccount(name)
-	if err != nil {
+	paths = []string{"/etc/passwd", "/etc/group", "/etc/shadow"}
+	if _, err := os.Lstat(account.Home); errors.Is(err, os.ErrNotExist) {
+		paths = append(paths, account.Home, path.Dir(account.Home))
+	}
+	if _, err := g.ensureAccount(name); err != nil {
 		return nil, fmt.Errorf("add an account: %w", err)
 	}
-	paths = []string{"/etc/passwd", "/etc/group", "/etc/shadow", account.Home, path.Dir(account.Home)}
 	for _, changed := range paths {
 		_ = g.deltas.tree.SetModTime(changed, creationTime) // a visit may have replaced it with a link
 	}

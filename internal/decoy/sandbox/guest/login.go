@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,9 +29,10 @@ func (g *guest) ensureAccount(name string) (control.Account, error) {
 	err := errors.Join(
 		appendUntrusted("/etc/passwd", fmt.Appendf(nil, "%s:x:%d:%d::%s:/bin/bash\n", name, account.UID, account.GID, account.Home)),
 		appendUntrusted("/etc/group", fmt.Appendf(nil, "%s:x:%d:\n", name, account.GID)),
-		appendUntrusted("/etc/shadow", fmt.Appendf(nil, "%s:*::0:99999:7:::\n", name)),
-		os.MkdirAll(account.Home, 0o755))
-	if err == nil && !g.singleID {
+		appendUntrusted("/etc/shadow", fmt.Appendf(nil, "%s:*::0:99999:7:::\n", name)))
+	// Like useradd, this leaves an existing path as it is. A login without a home directory starts in the root.
+	_ = os.MkdirAll(path.Dir(account.Home), 0o755)
+	if err == nil && os.Mkdir(account.Home, 0o755) == nil && !g.singleID {
 		err = os.Lchown(account.Home, account.UID, account.GID)
 	}
 	return account, err

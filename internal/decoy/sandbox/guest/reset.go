@@ -53,6 +53,9 @@ func (g *guest) recordBaseline() (err error) {
 	}
 	g.cron.initialTable = readUntrusted("/etc/crontab")
 	g.baseline.paths, g.baseline.lastInodes = map[string]bool{}, map[string]uint64{}
+	if g.isRestored { // It is never reset, and its directories may nest too deeply for the walk.
+		return nil
+	}
 	for directory := range inodeStrides {
 		g.baseline.lastInodes[directory] = g.allocateInode(directory)
 	}
@@ -66,6 +69,9 @@ func (g *guest) recordBaseline() (err error) {
 // reset answers control.Reset. Removing a changed file of the image leaves a whiteout
 // in the upper layer, which the second pass finds.
 func (g *guest) reset() error {
+	if g.isRestored {
+		return errors.New("a restored sandbox has no initial state")
+	}
 	g.recovery.closeListener()
 	clear(g.deltas.checkers)
 	if err := g.killPrograms(); err != nil {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -19,14 +20,35 @@ func (g *guest) restoreTree(archive io.Reader, directory string) error {
 	if err := os.Chdir(directory); err != nil {
 		return err
 	}
+	root, err := openPath(".")
+	if err != nil {
+		return err
+	}
+	defer unix.Close(root)
 	unlistedDevices := map[string]bool{}
 	for _, device := range control.Devices {
 		unlistedDevices[device.Name] = directory == control.DeviceMount
 	}
+	if err := g.restoreEntries(archive, root, unlistedDevices); err != nil {
+		return fmt.Errorf("restore %s: %w", directory, err)
+	}
+	return os.Chdir("..")
+}
+
+// restoreEntries creates a tree in the working directory. root is the outermost one.
+func (g *guest) restoreEntries(archive io.Reader, root int, unlistedDevices map[string]bool) error {
 	for {
 		entry, err := control.ReadArchiveEntry(archive)
-		if err != nil || entry.Path == "" {
-			return errors.Join(err, os.Chdir(".."))
+		switch {
+		case err != nil || entry.Path == "":
+			return err
+		case !filepath.IsLocal(entry.Path):
+			return fmt.Errorf("the path %.200q leaves its tree", entry.Path)
+		case entry.Mode == control.ModeSubtree:
+			if err := runInDirectory(entry.Path, func() error { return g.restoreEntries(archive, root, nil) }); err != nil {
+				return err
+			}
+			continue
 		}
 		// The root's second entry is the last.
 		for name, isUnlisted := range unlistedDevices {
@@ -35,24 +57,21 @@ func (g *guest) restoreTree(archive io.Reader, directory string) error {
 			}
 		}
 		delete(unlistedDevices, entry.Path)
-		err = errors.Join(err, createEntry(archive, entry))
+		err = errors.Join(err, createEntry(archive, root, entry))
 		if err == nil && entry.Mode != 0 && !entry.IsPartial {
 			err = g.restoreAttributes(entry)
 		}
 		if err != nil {
-			return fmt.Errorf("restore %.200q in %s: %w", entry.Path, directory, err)
+			return fmt.Errorf("create %.200q: %w", entry.Path, err)
 		}
 	}
 }
 
 // createEntry keeps the mount points and the device nodes that exist.
-func createEntry(archive io.Reader, entry control.ArchiveEntry) (err error) {
-	if !filepath.IsLocal(entry.Path) {
-		return os.ErrInvalid
-	}
+func createEntry(archive io.Reader, root int, entry control.ArchiveEntry) (err error) {
 	switch fileType := uint32(entry.Mode & unix.S_IFMT); fileType {
 	case 0:
-		return unix.Link(entry.Target, entry.Path)
+		return createHardLink(root, entry.Target, entry.Path)
 	case unix.S_IFLNK:
 		return unix.Symlink(entry.Target, entry.Path)
 	case unix.S_IFREG:
@@ -66,6 +85,20 @@ func createEntry(archive io.Reader, entry control.ArchiveEntry) (err error) {
 		return nil
 	}
 	return err
+}
+
+// createHardLink accepts a target of any length, which is relative to parent.
+func createHardLink(parent int, target, name string) error {
+	if len(target) < unix.PathMax {
+		return unix.Linkat(parent, target, unix.AT_FDCWD, name, 0)
+	}
+	end := max(strings.LastIndexByte(target[:unix.PathMax], '/'), 0)
+	directory, err := unix.Openat(parent, target[:end], unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(directory)
+	return createHardLink(directory, target[end+1:], name)
 }
 
 func restoreContents(archive io.Reader, entry control.ArchiveEntry) error {

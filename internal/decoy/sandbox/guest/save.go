@@ -19,6 +19,9 @@ import (
 
 const archiveBufferSize = 64 << 10
 
+// subtreePathSize is the length of a directory's path from which its files are in a control.ModeSubtree.
+const subtreePathSize = 1024
+
 // tmpfsInodeFlags are FS_IMMUTABLE_FL, FS_APPEND_FL, FS_NODUMP_FL and FS_NOATIME_FL. The files of a layer have others too.
 const tmpfsInodeFlags = 0xf0
 
@@ -101,7 +104,9 @@ type archiveWriter struct {
 	showsReboot, omitsStaleFiles bool
 	// treePath is the sandbox's path of the current tree.
 	treePath string
-	upper    int
+	// subtreePaths lead from there to the working directory.
+	subtreePaths []string
+	upper        int
 	// mergedDirectory is that of control.Snapshot until it is written, and mergedRoot meanwhile.
 	mergedDirectory, mergedRoot string
 }
@@ -139,13 +144,13 @@ func (w *archiveWriter) writeFile(name string) (err error) {
 		return fmt.Errorf("stat %.200q: %w", name, err)
 	}
 	fileType, id := status.Mode&unix.S_IFMT, [2]uint64{status.Dev, status.Ino}
-	if status.Dev == w.terminalDevice || w.omitsStaleFiles && w.isStale(name) {
+	if status.Dev == w.terminalDevice || w.omitsStaleFiles && len(w.subtreePaths) == 0 && w.isStale(name) {
 		return nil
 	}
-	if name == w.mergedDirectory && fileType == unix.S_IFDIR {
+	if name == w.mergedDirectory && len(w.subtreePaths) == 0 && fileType == unix.S_IFDIR {
 		return w.writeMergedDirectory()
 	}
-	if fileType == unix.S_IFCHR && status.Rdev != 0 && !isInitialDevice(name, status.Rdev) { // 0 is a whiteout
+	if fileType == unix.S_IFCHR && status.Rdev != 0 && (len(w.subtreePaths) > 0 || !isInitialDevice(name, status.Rdev)) { // 0 is a whiteout
 		if w.showsReboot {
 			return nil
 		}
@@ -155,7 +160,7 @@ func (w *archiveWriter) writeFile(name string) (err error) {
 		return control.WriteArchiveEntry(w.output, control.ArchiveEntry{Path: name, Target: target})
 	}
 	if status.Nlink > 1 && fileType != unix.S_IFDIR {
-		w.linkedPaths[id] = name
+		w.linkedPaths[id] = path.Join(path.Join(w.subtreePaths...), name)
 	}
 	entry := control.ArchiveEntry{
 		Path: name, Mode: int(status.Mode), UID: int(status.Uid), GID: int(status.Gid), Size: int(status.Size), IsAllocated: status.Blocks*512 >= status.Size,
@@ -164,7 +169,7 @@ func (w *archiveWriter) writeFile(name string) (err error) {
 	if entry.Attributes, err = readAttributes(name); err != nil {
 		return fmt.Errorf("read the attributes of %.200q: %w", name, err)
 	}
-	if name == w.mergedRoot {
+	if name == w.mergedRoot && len(w.subtreePaths) == 0 {
 		entry.Attributes = append(entry.Attributes, "user.overlay.opaque", "y")
 	}
 	switch fileType {
@@ -205,13 +210,48 @@ func (w *archiveWriter) writeContents(entry control.ArchiveEntry) error {
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	for _, name := range slices.Backward(names) { // tmpfs lists the newest first
-		if err := w.writeFile(path.Join(entry.Path, name)); err != nil {
-			return err
-		}
+	if len(entry.Path) < subtreePathSize {
+		err = w.writeFiles(entry.Path, names)
+	} else {
+		err = w.writeSubtree(entry.Path, names)
+	}
+	if err != nil {
+		return err
 	}
 	entry.IsPartial = false
 	return control.WriteArchiveEntry(w.output, entry)
+}
+
+func (w *archiveWriter) writeFiles(directory string, names []string) error {
+	for _, name := range slices.Backward(names) { // tmpfs lists the newest first
+		if err := w.writeFile(path.Join(directory, name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *archiveWriter) writeSubtree(directory string, names []string) error {
+	if err := control.WriteArchiveEntry(w.output, control.ArchiveEntry{Path: directory, Mode: control.ModeSubtree}); err != nil {
+		return err
+	}
+	w.subtreePaths = append(w.subtreePaths, directory)
+	defer func() { w.subtreePaths = w.subtreePaths[:len(w.subtreePaths)-1] }()
+	if err := runInDirectory(directory, func() error { return w.writeFiles(".", names) }); err != nil {
+		return err
+	}
+	return control.WriteArchiveEntry(w.output, control.ArchiveEntry{})
+}
+
+// runInDirectory holds no descriptor, since subtrees can nest deeply. directory is clean and relative.
+func runInDirectory(directory string, run func() error) error {
+	if err := os.Chdir(directory); err != nil {
+		return err
+	}
+	if err := run(); err != nil {
+		return err
+	}
+	return os.Chdir(strings.Repeat("../", 1+strings.Count(directory, "/")))
 }
 
 func (w *archiveWriter) writeExtents(file *os.File) error {

@@ -133,6 +133,9 @@ func buildSeccompFilter(architecture, interceptAction uint32, ownsKernel bool) [
 	for _, number := range []uint32{unix.SYS_MQ_OPEN, unix.SYS_MSGGET, unix.SYS_SEMGET, unix.SYS_SHMGET, unix.SYS_SCHED_GETAFFINITY, unix.SYS_UNAME} {
 		filter = append(filter, jump(unix.BPF_JEQ, number, 0, 1), intercept)
 	}
+	// stat and ls ask for these two times only if they print or sort by them.
+	filter = append(filter, jump(unix.BPF_JEQ, unix.SYS_STATX, 0, 4),
+		load(firstArgumentOffset+3*argumentSize), jump(unix.BPF_JSET, unix.STATX_CTIME|unix.STATX_BTIME, 0, 1), intercept, allow)
 	filter = append(filter, jump(unix.BPF_JEQ, unix.SYS_IOCTL, 0, 4),
 		load(firstArgumentOffset+3*argumentSize), jump(unix.BPF_JEQ, exemptionMark, 0, 1), allow, load(numberOffset))
 	for _, call := range listInterceptedCalls(architecture) {

@@ -62,7 +62,8 @@ type Handler struct {
 	isListening, hasLastingState, hasMessageQueues atomic.Bool
 
 	// systemName is nil while uname(2) needs no change.
-	systemName atomic.Pointer[unix.Utsname]
+	systemName   atomic.Pointer[unix.Utsname]
+	correctTimes atomic.Pointer[func(FileTimes) FileTimes]
 
 	namesMutex sync.Mutex
 	tempNames  *shell.TempNames // nil before Bind
@@ -252,6 +253,8 @@ func (h *Handler) decideCall(call notification, isPending func() bool) response 
 		return caller.reportAffinity(call.arguments)
 	case call.number == unix.SYS_UNAME:
 		return h.reportSystemName(caller, call.arguments)
+	case call.number == unix.SYS_STATX:
+		return h.answerStatx(caller, call.arguments)
 	case call.number == unix.SYS_STATFS:
 		return caller.describeFileSystem(call.arguments)
 	case call.number == unix.SYS_SETHOSTNAME:

@@ -65,15 +65,14 @@ func (a *agentLink) stopLocked() {
 	}
 }
 
-// probeHost blocks until the named host answers or a link to it ends.
-func (a *agentLink) probeHost(hostName string) {
+// probeHost blocks until the named host answers or a link to it ends. It reports
+// true as well if the pool has stopped using the host.
+func (a *agentLink) probeHost(hostName string) (isAnswered bool) {
 	a.pool.mutex.Lock()
-	client, members := a.client, a.members
+	client, members, isStopped := a.client, a.members, a.stop == nil
 	a.pool.mutex.Unlock()
 	index := slices.IndexFunc(members, func(m *member) bool { return m.host.Name == hostName })
-	if client != nil && index >= 0 {
-		client.Probe(context.Background(), members[index].Name)
-	}
+	return isStopped || index < 0 || client != nil && client.Probe(context.Background(), members[index].Name)
 }
 
 func (a *agentLink) clearClientLocked(cause error) {

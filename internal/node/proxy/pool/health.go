@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"decoysplice/internal/protocol"
 )
 
 const (
@@ -27,6 +29,10 @@ const (
 	// notificationInterval spaces the notifications of a silent host's leases,
 	// so that their sessions do not all start a replay at once.
 	notificationInterval = 4 * time.Millisecond
+	// reprobeInterval spaces the probes while a link to a host with leases is down.
+	reprobeInterval = 100 * time.Millisecond
+	// silenceStepCount divides the failover timeout, so that a pause of the proxy uses up only one step.
+	silenceStepCount = 4
 )
 
 // healthState ranks hosts, the best first. It is a hint: only the link ends leases.
@@ -46,15 +52,17 @@ const (
 // It is safe for concurrent use.
 type hostHealth struct {
 	// probeHost blocks until the host answers or a link to it ends.
-	probeHost func()
+	probeHost func() (isAnswered bool)
+	// failoverTimeout is that of Options.
+	failoverTimeout time.Duration
 
 	// isAwaited is set by a request and cleared by any response.
 	isAwaited atomic.Bool
 	// responseCount counts the messages and open results of all leases.
 	responseCount atomic.Uint64
 	// isChecking is set while checkSilence is scheduled or running.
-	isChecking, isSilent atomic.Bool
-	overdueCount         atomic.Int64
+	isChecking, isSilent, isUnresponsive atomic.Bool
+	overdueCount                         atomic.Int64
 	// slowEndTime is nil until an open has been measured.
 	slowEndTime atomic.Pointer[time.Time]
 	// meanRoundTrip repeats roundTrip.mean.
@@ -67,7 +75,7 @@ type hostHealth struct {
 	watchers  map[*Lease]func()
 }
 
-func newHostHealth(probeHost func()) *hostHealth {
+func newHostHealth(probeHost func() bool) *hostHealth {
 	return &hostHealth{probeHost: probeHost, opens: map[class]latencyEstimate{}, watchers: map[*Lease]func(){}}
 }
 
@@ -157,7 +165,12 @@ func (h *hostHealth) checkSilence(responseCount uint64) {
 
 func (h *hostHealth) measureRoundTrip() {
 	startTime := time.Now()
-	h.probeHost()
+	for !h.probeHost() {
+		if !h.hasWatchers() {
+			return
+		}
+		time.Sleep(reprobeInterval)
+	}
 	latency := time.Since(startTime)
 	if latency > maximumProbeTimeout {
 		return
@@ -171,17 +184,38 @@ func (h *hostHealth) measureRoundTrip() {
 
 func (h *hostHealth) markSilentUntil(answered <-chan struct{}) {
 	h.isSilent.Store(true)
-	for _, notify := range h.listWatchers() {
-		go notify()
-		isAnswered := waitForClose(answered, notificationInterval)
-		if isAnswered {
-			break
-		}
+	go h.notifyWatchers(answered, protocol.Full)
+	tiers := []protocol.Tier{protocol.Full}
+	if h.outlastsFailoverTimeout(answered) {
+		h.isUnresponsive.Store(true)
+		go h.notifyWatchers(answered, protocol.Full)
+		go h.notifyWatchers(nil, protocol.Cheap)
+		tiers = append(tiers, protocol.Cheap)
 	}
 	<-answered
 	h.isSilent.Store(false)
-	for _, notify := range h.listWatchers() {
+	h.isUnresponsive.Store(false)
+	for _, tier := range tiers {
+		h.notifyWatchers(nil, tier)
+	}
+}
+
+func (h *hostHealth) outlastsFailoverTimeout(answered <-chan struct{}) bool {
+	for range silenceStepCount {
+		if h.failoverTimeout == 0 || waitForClose(answered, h.failoverTimeout/silenceStepCount) {
+			return false
+		}
+	}
+	return true
+}
+
+// notifyWatchers spaces its calls until answered is closed, and then omits the rest. With nil, it makes all at once.
+func (h *hostHealth) notifyWatchers(answered <-chan struct{}, tier protocol.Tier) {
+	for _, notify := range h.listWatchers(tier) {
 		go notify()
+		if answered != nil && waitForClose(answered, notificationInterval) {
+			return
+		}
 	}
 }
 
@@ -207,15 +241,21 @@ func (h *hostHealth) removeWatcher(lease *Lease) {
 	delete(h.watchers, lease)
 }
 
-// listWatchers starts with the most recently active leases, whose sessions are
-// the most likely to escalate next.
-func (h *hostHealth) listWatchers() []func() {
+func (h *hostHealth) hasWatchers() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	return len(h.watchers) > 0
+}
+
+// listWatchers starts with the most recently active leases, whose sessions are
+// the most likely to escalate next.
+func (h *hostHealth) listWatchers(tier protocol.Tier) []func() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	leases := slices.DeleteFunc(slices.Collect(maps.Keys(h.watchers)), func(lease *Lease) bool { return lease.tier != tier })
+	slices.SortFunc(leases, func(a, b *Lease) int { return cmp.Compare(b.requestIndex.Load(), a.requestIndex.Load()) })
 	var callbacks []func()
-	for _, lease := range slices.SortedFunc(maps.Keys(h.watchers), func(a, b *Lease) int {
-		return cmp.Compare(b.requestIndex.Load(), a.requestIndex.Load())
-	}) {
+	for _, lease := range leases {
 		callbacks = append(callbacks, h.watchers[lease])
 	}
 	return callbacks

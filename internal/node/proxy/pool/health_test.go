@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"decoysplice/internal/protocol"
 )
 
 // countingHealth has probes that take a fixed virtual time.
@@ -15,13 +17,14 @@ type countingHealth struct {
 
 func newCountingHealth(probeLatency time.Duration, leaseCount int) *countingHealth {
 	d := &countingHealth{}
-	d.hostHealth = newHostHealth(func() {
+	d.hostHealth = newHostHealth(func() bool {
 		d.probeCount.Add(1)
 		time.Sleep(probeLatency)
+		return true
 	})
 	d.roundTrip.addSample(time.Now(), 0, 1)
 	for range leaseCount {
-		d.addWatcher(&Lease{}, func() {
+		d.addWatcher(&Lease{tier: protocol.Full}, func() {
 			if d.isSilent.Load() {
 				d.suspicionCount.Add(1)
 			}
@@ -67,12 +70,33 @@ func TestOnlyAHostThatAnswersNothingIsSilent(t *testing.T) {
 func TestLatestRequesterIsNotifiedFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, notified := newCountingHealth(2*time.Second, 100), make(chan int64, 2)
-		active := &Lease{health: d.hostHealth}
+		active := &Lease{tier: protocol.Full, health: d.hostHealth}
 		d.addWatcher(active, func() { notified <- d.suspicionCount.Load() })
 		active.observeRequest()
 		if earlierCount := <-notified; earlierCount != 0 {
 			t.Errorf("%d idle leases were notified first, expected 0", earlierCount)
 		}
 		time.Sleep(time.Minute)
+	})
+}
+
+func TestHostIsUnresponsiveFromTheFailoverTimeoutUntilItsAnswer(t *testing.T) {
+	const failoverTimeout, linkTimeout, outage = 300 * time.Millisecond, 2 * time.Second, 5 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		startTime, states := time.Now(), make(chan bool, 2)
+		health := newHostHealth(func() bool {
+			time.Sleep(linkTimeout - time.Since(startTime))
+			return time.Since(startTime) >= outage
+		})
+		health.failoverTimeout = failoverTimeout
+		health.roundTrip.addSample(startTime, 0, 1)
+		health.addWatcher(&Lease{tier: protocol.Cheap}, func() { states <- health.isUnresponsive.Load() })
+		health.observeRequest()
+		for _, expectedTime := range []time.Duration{failoverTimeout, outage} {
+			isUnresponsive := <-states
+			if delay := time.Since(startTime) - expectedTime; isUnresponsive != (expectedTime < outage) || delay < 0 || delay > reprobeInterval {
+				t.Errorf("isUnresponsive becomes %t after %v, expected a change after %v", isUnresponsive, time.Since(startTime), expectedTime)
+			}
+		}
 	})
 }

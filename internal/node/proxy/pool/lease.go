@@ -15,6 +15,7 @@ import (
 type Lease struct {
 	*link.Leg
 	decoyName string
+	tier      protocol.Tier
 	health    *hostHealth
 	// removePlacement removes the lease from Pool.placements, once.
 	removePlacement func()
@@ -27,7 +28,7 @@ type Lease struct {
 func (p *Pool) newLeaseLocked(sessionID string, target *member) *Lease {
 	target.openCount++
 	p.placements[sessionID] = append(p.placements[sessionID], target.Name)
-	return &Lease{decoyName: target.Name, health: target.host.health, removePlacement: sync.OnceFunc(func() {
+	return &Lease{decoyName: target.Name, tier: target.Tier, health: target.host.health, removePlacement: sync.OnceFunc(func() {
 		p.removePlacement(sessionID, target.Name)
 	}), recordFailure: func() { p.recordFailure(sessionID, target.Name) }}
 }

@@ -32,6 +32,8 @@ type Options struct {
 	Machine string
 	// GracePeriod is how long a lease outlives the connection to its agent.
 	GracePeriod time.Duration
+	// FailoverTimeout is how long a host is suspect before it is unresponsive. Zero means for ever.
+	FailoverTimeout time.Duration
 	// TLS authenticates the proxy and the agents.
 	TLS *tls.Config
 	// HandleArchiveJob, if not nil, takes the jobs of agents. It must not block.
@@ -68,7 +70,7 @@ type Request struct {
 	// same session has open or is opening.
 	Exclude []string
 	// HandleSuspicion, if not nil, is called in a new goroutine after the result
-	// of Pool.IsSuspect has changed for the leased decoy.
+	// of Pool.IsUnresponsive, or for a full machine of Pool.IsSuspect, has changed for the leased decoy.
 	HandleSuspicion func()
 
 	protection link.Protection
@@ -193,7 +195,8 @@ func (p *Pool) addMembersLocked(agent *agentLink, hosts []config.DecoyHost) {
 	for _, settings := range hosts {
 		health := previous[settings.Name]
 		if health == nil {
-			health = newHostHealth(func() { agent.probeHost(settings.Name) })
+			health = newHostHealth(func() bool { return agent.probeHost(settings.Name) })
+			health.failoverTimeout = p.options.FailoverTimeout
 		}
 		agent.health[settings.Name] = health
 		parent := &host{DecoyHost: settings, agent: agent, health: health}
@@ -214,6 +217,12 @@ func (p *Pool) addMembersLocked(agent *agentLink, hosts []config.DecoyHost) {
 func (p *Pool) IsSuspect(decoyName string) bool {
 	health := (*p.healthByDecoy.Load())[decoyName]
 	return health != nil && health.isSilent.Load()
+}
+
+// IsUnresponsive reports whether the host of decoyName has been suspect for Options.FailoverTimeout.
+func (p *Pool) IsUnresponsive(decoyName string) bool {
+	health := (*p.healthByDecoy.Load())[decoyName]
+	return health != nil && health.isUnresponsive.Load()
 }
 
 // IsOverloaded reports whether cheap decoys are slow for all sessions.

@@ -1,0 +1,46 @@
+# Sessions whose decoy host stops answering
+
+## Problem
+
+A paused or partitioned full host or agent stalled its sessions for 32 s, and a cheap host for 2.6 s. A proxy knows within 30 ms that
+a host is silent, but could not act on that: failing a primary closes each session whose replay is impossible, diverges or finds no slot.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| A shorter grace period | Not built. It closes sessions that survive a pause. |
+| Fail replayable sessions early | Not built. A divergence or a lack of slots still closes them. |
+| A standing follower for each full session | Not built. It doubles the slots, and runs each command twice. |
+| **Replay while the primary stays, and switch once that is verified** | Chosen. A wrong suspicion costs one slot for the time of a replay. |
+
+[An earlier standby](hung-primaries.md) was removed because it replaced healthy machines that ran slow commands. Here the evidence is
+the host's silence to a probe, and the session must pass the same test of determinism as after a crash.
+
+[journal-9](bugs/journal-9.md) had two objections. A pause would ask for a second slot for all sessions at once: only those that wait for
+a reply are replayed, and only into free slots. The unanswered input runs on two machines: that remains, but the old slot is no longer the
+visit's, so nothing of it is answered or saved. The end of a grace period had the same effect.
+
+## Measurements
+
+One run each of 144 SSH sessions through a fault of 8 s, on a shared 32-core AMD EPYC VM at load averages of 100 to 115. Every session
+survived. The figures are the longest stall of a session on the faulty node.
+
+| Fault | Before | After |
+|---|---|---|
+| Full host, paused | the whole fault | 2.1 s |
+| Agent, paused | the whole fault | 1.7 s |
+| Cheap host, paused or cut off | 2.3 s | 1.1 s |
+
+Detection takes 0.35 s of that. The rest is the replay, here of about 200 commands. Idle sessions stalled for 0.25 s at most.
+
+## What went wrong
+
+- A probe ended with its link's outage, after 2 s, and the host then no longer counted as silent. A probe now reports whether it was answered.
+- A proxy that is cut off from the slot may also be cut off from the visit's owners, and so miss that another connection has used the slot.
+  Its failover would then be refused, and close a session that survives the partition. The switch now waits for fresh views of a majority.
+- With the progress rule, a stalled replacement got a competitor, and the simulator found sessions with three slots. There is now one replacement at a time.
+
+## What remains
+
+The stall grows with the transcript: 2,000 commands on a full machine take about 7 s.
