@@ -105,7 +105,9 @@ func (m *Machine) scheduleRelease(x *exchange, input protocol.Message, latency t
 		x.echoTime = m.now + latency
 	} else {
 		// The time for which a failed handoff held the input counts as latency.
-		x.pacedInput = input
+		if x.pacedInput = input; input.Has(protocol.Opaque) {
+			x.pacedInput.Data = nil // Its class does not depend on it, and each checkpoint would carry it.
+		}
 		x.endTime = m.now + max(latency-m.handoff.heldDuration, 0)
 		x.releaseTime = max(x.endTime-m.latency.DrawLead(input), m.now)
 		x.heldDuration, m.handoff.heldDuration = m.handoff.heldDuration, 0

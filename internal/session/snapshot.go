@@ -1,6 +1,9 @@
 package session
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A Machine is plain data apart from its Options, so package snapshot can move it
 // to another proxy between any two calls.
@@ -11,6 +14,14 @@ func (m *Machine) GetPrimary() (id LegID, found bool) {
 		return 0, false
 	}
 	return m.primary.id, true
+}
+
+// OmitLegs calls encode while the machine lacks the followers that a successor would not resume.
+func (m *Machine) OmitLegs(isOmitted func(LegID) bool, encode func()) {
+	legs := m.legs
+	defer func() { m.legs = legs }()
+	m.legs = slices.DeleteFunc(slices.Clone(legs), func(l *leg) bool { return l != m.primary && isOmitted(l.id) })
+	encode()
 }
 
 // IsAnswered reports whether no input awaits its reply.

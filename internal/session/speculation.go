@@ -163,7 +163,6 @@ func (m *Machine) observeEmulation() {
 	}
 }
 
-
 // getReplayFlags returns what full follower l is told about input, the entry at its offset.
 func (m *Machine) getReplayFlags(l *leg, input protocol.Message) (flags protocol.Flags) {
 	s := &m.speculation

@@ -294,10 +294,9 @@ func TestBusySessionsSurviveTheirProxy(t *testing.T) {
 					return c.readGauge(t, name, "sessions_checkpointed") >= c.readGauge(t, name, "sessions_active")
 				})
 				stopLoad := countWithoutPause(t, clients)
-				adoptionCount := c.readGauge(t, successor, "sessions_adopted_total")
 				testenv.RequireNoError(t, c.InjectFault(fault[0], name))
 				testenv.WaitUntil(t, successor+" has adopted the sessions", func() bool {
-					return c.readGauge(t, successor, "sessions_adopted_total") >= adoptionCount+len(clients)
+					return c.readGauge(t, successor, "sessions_active") >= len(clients)
 				})
 				t.Logf("%s: the longest exchange took %s", fault[0], stopLoad().Round(time.Millisecond))
 				incrementAround(clients, fmt.Sprint(fault[1], " ", name), func() {

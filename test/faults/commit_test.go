@@ -36,14 +36,13 @@ func testTakeoverPoints(t *testing.T, subject exchange, points []crashPoint) {
 			defer interrupted.Close()
 			c.RunCLI(t, "drain", "proxy-2", "--undo")
 			c.waitForCheckpoints(1)
-			adoptionCount := c.readProxyGauge("proxy-2", "sessions_adopted_total")
 			c.setCrashPoint("proxy-1", point.pattern)
 			if err := interrupted.runExchanges(subject, recipient, subject, recipient); err != nil {
 				t.Fatalf("%s: %v", point.state, err)
 			}
 			c.clearCrashPoint("proxy-1")
 			c.checkHistories(interrupted)
-			return c.readProxyGauge("proxy-2", "sessions_adopted_total") > adoptionCount
+			return c.readProxyGauge("proxy-2", "sessions_active") == 1
 		})
 		c.waitForExit("proxy-1")
 		c.waitForEmptyDecoys()
@@ -85,10 +84,10 @@ func TestSuccessorRetransmitsTheOutputOfItsCheckpoint(t *testing.T) {
 	c := startCluster(t, "smtp", lab.Options{})
 	clients := c.startSilentClients(1)
 	// The replies exceed a socket's first flight.
-	const commandCount = 2000
+	const commandCount = 950
 	heal := c.dropPackets(lab.AttackerNamespace, "tcp flags psh")
 	for _, waiting := range clients {
-		_, err := fmt.Fprint(waiting, strings.Repeat(reset.command+"\r\n", commandCount))
+		_, err := fmt.Fprint(waiting, strings.Repeat(recipient.command+"\r\n", commandCount))
 		testenv.RequireNoError(t, err)
 		testenv.WaitUntil(t, "replies are durable", func() bool { return len(c.findSession(waiting).output) > len(waiting.received) })
 	}
@@ -96,9 +95,9 @@ func TestSuccessorRetransmitsTheOutputOfItsCheckpoint(t *testing.T) {
 	heal()
 	runConcurrently(t, len(clients), func(index int) (err error) {
 		for count := 0; count < commandCount && err == nil; count++ {
-			err = clients[index].readReply(reset)
+			err = clients[index].readReply(recipient)
 		}
-		return errors.Join(err, clients[index].runExchanges(sender, recipient))
+		return errors.Join(err, clients[index].runExchanges(reset, sender, recipient))
 	})
 	c.checkHistories(clients...)
 }

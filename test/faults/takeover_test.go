@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -31,6 +32,26 @@ func (c *cluster) startOnFirstProxy(count int) []*client {
 	return append(c.startSessions(count, sender)["proxy-1"], c.startSessions(count, sender, trigger)["proxy-1"]...)
 }
 
+// resetsPerMail is below the number of commands without a mail at which Postfix disconnects.
+const resetsPerMail = 50
+
+// sendEmptyMail follows recipient, and ends with the next sender and recipient.
+func (c *client) sendEmptyMail() error {
+	end := exchange{command: "."}
+	if err := errors.Join(c.runExchanges(startOfMail), c.sendCommand(end)); err != nil {
+		return err
+	}
+	line, err := c.readLine(replyTimeout)
+	if err == nil && !strings.HasPrefix(line, "250 2.0.0 Ok: queued as ") {
+		err = fmt.Errorf("%w %q, expected a queue ID", errWrongReply, line)
+	}
+	if err != nil {
+		return err
+	}
+	c.answered = append(c.answered, end)
+	return c.runExchanges(sender, recipient)
+}
+
 // keepBusy repeats exchanges whose replies change if one is lost or repeated. The
 // result stops that, and returns the number of sessions that were disconnected.
 func keepBusy(t *testing.T, clients []*client, interval time.Duration) (stop func() int) {
@@ -39,9 +60,12 @@ func keepBusy(t *testing.T, clients []*client, interval time.Duration) (stop fun
 	var disconnectCount atomic.Int64
 	for _, busy := range clients {
 		load.Go(func() (err error) {
-			for isLast := false; err == nil && !isLast; time.Sleep(interval) {
+			for isLast, count := false, 1; err == nil && !isLast; count++ {
 				isLast = isStopped.Load()
-				err = busy.runExchanges(reset, sender, recipient)
+				if err = busy.runExchanges(reset, sender, recipient); err == nil && count%resetsPerMail == 0 {
+					err = busy.sendEmptyMail()
+				}
+				time.Sleep(interval)
 			}
 			if isDisconnect(err) {
 				disconnectCount.Add(1)
@@ -115,7 +139,6 @@ func TestDrainKeepsBusySessionsAmong2000(t *testing.T) {
 	runConcurrently(t, len(clients), func(index int) error { return clients[index].runExchanges(recipient) })
 	c.checkHistories(clients...)
 }
-
 
 // The successor refuses, dies with the restored sessions, and is slow at each step after its claim.
 func TestInterruptedMigrationLeavesOneOwner(t *testing.T) {

@@ -57,7 +57,7 @@ func (e *encoder) encodeValues(first unsafe.Pointer, l *layout, count int) {
 			case current.Kind == kindString:
 				e.appendString(*(*string)(address))
 			case current.Kind == kindText:
-				e.encodeText(reflect.NewAt(current.valueType, address).Interface().(textCodec))
+				e.encodeText(getTextCodec(address, current.valueType))
 			case *(*unsafe.Pointer)(address) == nil: // The first word of each remaining kind shows that.
 				e.output = append(e.output, tagNil)
 			default:
@@ -84,9 +84,9 @@ func (e *encoder) encodeReference(address unsafe.Pointer, current *part) {
 			e.encodePointer(target)
 		}
 	case kindMap:
-		e.encodeMap(reflect.NewAt(current.valueType, address).Elem(), current)
+		e.encodeMap(current.getValue(address), current)
 	case kindInterface:
-		e.encodeInterface(reflect.NewAt(current.valueType, address).Elem())
+		e.encodeInterface(current.getValue(address), current)
 	default:
 		failf("a snapshot cannot hold a value of type %s", current.valueType)
 	}
@@ -126,20 +126,22 @@ func (e *encoder) encodeMap(value reflect.Value, current *part) {
 	}
 }
 
-func (e *encoder) encodeInterface(value reflect.Value) {
-	dynamic := value.Elem()
-	l := getLayout(dynamic.Type())
-	isPointer := dynamic.Kind() == reflect.Pointer
+func (e *encoder) encodeInterface(value reflect.Value, current *part) {
+	dynamic, l := value.Elem(), current.lastDynamic.Load()
+	if l == nil || l.valueType != dynamic.Type() {
+		l = getLayout(dynamic.Type())
+		current.lastDynamic.Store(l)
+	}
 	switch {
-	case isPointer && e.encodeExternal(reference{dynamic.UnsafePointer(), l.parts[0].element}):
-	case value.Type() == reflect.TypeFor[error]():
+	case dynamic.Kind() == reflect.Pointer && e.encodeExternal(reference{dynamic.UnsafePointer(), l.parts[0].element}):
+	case current.valueType == reflect.TypeFor[error]():
 		e.appendUint(tagError)
 		e.appendString(value.Interface().(error).Error())
-	case registeredTypes[l.valueType.String()] != l.valueType:
+	case l.registeredName == "":
 		failf("type %s is not registered for snapshots", l.valueType)
 	default:
 		e.appendUint(tagValue)
-		e.appendString(l.valueType.String())
+		e.appendString(l.registeredName)
 		copied := reflect.New(l.valueType)
 		copied.Elem().Set(dynamic)
 		e.encodeValues(copied.UnsafePointer(), l, 1)
@@ -168,13 +170,9 @@ func (e *encoder) encodePointer(pointer reference) {
 	}
 	e.pointers[pointer] = len(e.pointers)
 	e.appendUint(tagValue)
-	switch l := pointer.target; {
-	case l.isPreparer:
+	if l := pointer.target; l.isPreparer {
 		requireNoError(reflect.NewAt(l.valueType, pointer.address).Interface().(Preparer).PrepareSnapshot(func() { e.encodeValues(pointer.address, l, 1) }))
-	case l.isCompactor:
-		compact := reflect.NewAt(l.valueType, pointer.address).Interface().(Compactor).CompactSnapshot()
-		e.encodeValues(reflect.ValueOf(compact).UnsafePointer(), l, 1)
-	default:
+	} else {
 		e.encodeValues(pointer.address, l, 1)
 	}
 }

@@ -6,10 +6,12 @@ import (
 	"encoding"
 	"fmt"
 	"hash/fnv"
+	"net/netip"
 	"reflect"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 )
 
@@ -23,9 +25,10 @@ type layout struct {
 	leaves, parts []part
 	fingerprint   uint32
 	// isPlain is set if consecutive values can be copied at once.
-	isPlain                 bool
-	isPreparer, isCompactor bool
-	mayBeExternal           atomic.Bool
+	isPlain, isPreparer bool
+	// registeredName is set by Register.
+	registeredName string
+	mayBeExternal  atomic.Bool
 }
 
 type part struct {
@@ -33,13 +36,38 @@ type part struct {
 	offset      uintptr
 	valueType   reflect.Type
 	isImmutable bool
+	// nilPointer is a nil pointer to valueType.
+	nilPointer any
 	// element is the layout of a pointer's target, or of the elements of a slice or map.
 	element, key *layout
+	// lastDynamic is that of the value that an interface had last, which is usually that of the next.
+	lastDynamic *atomic.Pointer[layout]
+}
+
+// getValue is reflect.NewAt without its search for the pointer's type.
+func (p *part) getValue(address unsafe.Pointer) reflect.Value {
+	pointer := p.nilPointer
+	(*[2]unsafe.Pointer)(unsafe.Pointer(&pointer))[1] = address
+	return reflect.ValueOf(pointer).Elem()
 }
 
 type textCodec interface {
 	encoding.TextAppender
 	encoding.TextUnmarshaler
+}
+
+// getTextCodec avoids reflection for the common types.
+func getTextCodec(address unsafe.Pointer, valueType reflect.Type) textCodec {
+	switch valueType {
+	case reflect.TypeFor[time.Time]():
+		return (*time.Time)(address)
+	case reflect.TypeFor[netip.Addr]():
+		return (*netip.Addr)(address)
+	case reflect.TypeFor[netip.AddrPort]():
+		return (*netip.AddrPort)(address)
+	default:
+		return reflect.NewAt(valueType, address).Interface().(textCodec)
+	}
 }
 
 var (
@@ -74,7 +102,7 @@ func (b layoutBuilder) deriveLayout(valueType reflect.Type) *layout {
 	pointerType := reflect.PointerTo(valueType)
 	l := &layout{
 		valueType: valueType, sliceType: reflect.SliceOf(valueType), size: valueType.Size(),
-		isPreparer: pointerType.Implements(reflect.TypeFor[Preparer]()), isCompactor: pointerType.Implements(reflect.TypeFor[Compactor]()),
+		isPreparer: pointerType.Implements(reflect.TypeFor[Preparer]()),
 	}
 	b[valueType] = l
 	b.addLeaves(l, part{valueType: valueType})
@@ -106,12 +134,15 @@ func (b layoutBuilder) addLeaves(l *layout, added part) {
 		return
 	case kindMap:
 		added.key, added.element = b.deriveLayout(valueType.Key()), b.deriveLayout(valueType.Elem())
+	case kindInterface:
+		added.lastDynamic = &atomic.Pointer[layout]{}
 	case kindSlice, kindPointer:
 		added.element = b.deriveLayout(valueType.Elem())
 	}
 	if added.isPlain() {
 		added.Size = valueType.Size()
 	}
+	added.nilPointer = reflect.Zero(reflect.PointerTo(valueType)).Interface()
 	l.leaves = append(l.leaves, added)
 }
 

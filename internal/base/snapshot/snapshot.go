@@ -37,12 +37,6 @@ type Restorer interface {
 	RestoreSnapshot() error
 }
 
-// Compactor is a pointer whose target is encoded as a smaller copy.
-type Compactor interface {
-	// CompactSnapshot returns a pointer of the receiver's type, which may be the receiver.
-	CompactSnapshot() any
-}
-
 // Attachments carries large byte slices outside the encoding. It applies to the
 // fields with the tag `snapshot:",immutable"`.
 type Attachments interface {
@@ -78,7 +72,9 @@ var registeredTypes = map[string]reflect.Type{}
 // Register permits the dynamic types of values in interfaces. Call it from init.
 func Register(values ...any) {
 	for _, value := range values {
-		registeredTypes[reflect.TypeOf(value).String()] = reflect.TypeOf(value)
+		l := getLayout(reflect.TypeOf(value))
+		l.registeredName = l.valueType.String()
+		registeredTypes[l.registeredName] = l.valueType
 	}
 }
 

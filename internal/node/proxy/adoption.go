@@ -45,6 +45,7 @@ type restoredSession struct {
 	*relay
 	adoption     standby.Adoption
 	state        checkpoint
+	origin       origin
 	conversation conversation
 	// resumeLog and startSocket give the log and the socket their first effects.
 	resumeLog, startSocket func()
@@ -59,6 +60,9 @@ func (p *replica) Restore(adoption standby.Adoption) (standby.Restored, error) {
 	codec := snapshot.Codec{Attachments: receivedAttachments(adoption.Attachments), WriterSchema: schema}
 	if err == nil {
 		err = codec.Decode(adoption.State, &a.state)
+	}
+	if err == nil {
+		err = codec.Decode(a.state.origin, &a.origin)
 	}
 	if err != nil {
 		return nil, err
@@ -107,11 +111,11 @@ func selectSwitch(switches []config.Switch, preferred netip.Addr) netip.Addr {
 }
 
 func (a *restoredSession) restoreConnection(s *server) (*connection, error) {
-	current, state, binding := s.settings.Load(), &a.state, a.state.binding
-	if (state.returnTTL > 0) != (current.deployment.ReturnTTL > 0) { // A session has a visit for all of its life, or none.
+	current, state, binding := s.settings.Load(), &a.state, a.origin.binding
+	if (a.origin.returnTTL > 0) != (current.deployment.ReturnTTL > 0) { // A session has a visit for all of its life, or none.
 		current = new(*current)
 		current.deployment = new(*current.deployment)
-		current.deployment.ReturnTTL = state.returnTTL
+		current.deployment.ReturnTTL = a.origin.returnTTL
 	}
 	sessionID, idErr := record.Parse(binding.SessionID)
 	identity, err := s.findIdentity(current, binding)

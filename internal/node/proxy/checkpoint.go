@@ -38,14 +38,20 @@ var errUnkeptOutput = errors.New("the attacker has not acknowledged the handshak
 // checkpoint is all that another proxy needs, besides the transcript, to continue
 // a session. The parts that change least come first.
 type checkpoint struct {
-	binding       protocol.Binding
-	returnTTL     time.Duration
+	// origin is encoded only once.
+	origin        []byte
 	switchAddress netip.Addr
 	// conversation is encoded apart, since its externals exist only once the other fields are restored.
 	conversation   []byte
 	transcriptSize int64
 	log            writer.Position
 	socket         gate.State
+}
+
+// origin is the constant part of a checkpoint.
+type origin struct {
+	binding   protocol.Binding
+	returnTTL time.Duration
 }
 
 // conversation is the state above the socket.
@@ -69,7 +75,7 @@ type stateFormat struct {
 }
 
 func encodeStateFormat() []byte {
-	encoded, _ := json.Marshal(stateFormat{stateVersion, snapshot.DeriveSchema(&checkpoint{}, &conversation{})}) // It is plain data.
+	encoded, _ := json.Marshal(stateFormat{stateVersion, snapshot.DeriveSchema(&checkpoint{}, &origin{}, &conversation{})}) // It is plain data.
 	return encoded
 }
 
@@ -94,6 +100,7 @@ func decodeStateFormat(encoded []byte) (snapshot.Schema, error) {
 // checkpointEncoder is what one session's checkpoints share.
 type checkpointEncoder struct {
 	externals []*snapshot.Externals
+	origin    []byte
 	// switchAddress is found at the first checkpoint, if there are several switches.
 	switchAddress netip.Addr
 	// logEnd is that of the latest commit.
@@ -201,18 +208,23 @@ func (r *relay) encodeCheckpointLocked(next *pendingCommit) error {
 	codec := snapshot.Codec{Externals: r.listExternals(), Attachments: e}
 	chunks, firstOffset, endOffset := r.socket.queue.listChunks()
 	legs, err := r.saveLegsLocked()
+	if e.origin == nil && err == nil {
+		e.origin, err = snapshot.Encode(&origin{r.binding, r.settings.deployment.ReturnTTL})
+	}
 	if err != nil {
 		return err
 	}
-	buffers.conversation, err = codec.Append(buffers.conversation[:0], &conversation{
-		attacker: r.attacker, giveaways: r.policy.giveaways, plaintext: r.plaintext.unmatched, visitSlot: r.visit.slot,
-		isSlotPending: r.visit.isSlotPending, promotionEpoch: r.promotionEpoch, legs: legs, machine: r.machine,
+	r.machine.OmitLegs(func(id session.LegID) bool { return !r.isSavedLocked(id) }, func() {
+		buffers.conversation, err = codec.Append(buffers.conversation[:0], &conversation{
+			attacker: r.attacker, giveaways: r.policy.giveaways, plaintext: r.plaintext.unmatched, visitSlot: r.visit.slot,
+			isSlotPending: r.visit.isSlotPending, promotionEpoch: r.promotionEpoch, legs: legs, machine: r.machine,
+		})
 	})
 	if err != nil {
 		return err
 	}
 	state := &checkpoint{
-		binding: r.binding, returnTTL: r.settings.deployment.ReturnTTL, switchAddress: r.findSwitchLocked(),
+		origin: e.origin, switchAddress: r.findSwitchLocked(),
 		conversation: buffers.conversation, transcriptSize: r.transcript.Size(),
 	}
 	copyErr := r.socket.CopyState(chunks, firstOffset, func(socket gate.State) {

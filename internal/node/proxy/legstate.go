@@ -100,6 +100,11 @@ func (r *relay) isResumableLocked(l *leg) bool {
 	return l.lease != nil && (r.commits.transfer.confirmed != nil || r.isPrimaryLocked(l) || r.isIrreplaceableLocked(l))
 }
 
+// isSavedLocked includes a primary that is not open yet, which a successor then replaces.
+func (r *relay) isSavedLocked(id session.LegID) bool {
+	return r.isResumableLocked(r.legs[id]) || r.isPrimaryLocked(r.legs[id])
+}
+
 func (r *relay) listCommittedLegsLocked(next *pendingCommit) {
 	for _, l := range r.legs {
 		if l.isCommitted = r.isResumableLocked(l); l.isCommitted || len(l.withheld) > 0 {
@@ -140,6 +145,9 @@ func (r *relay) saveLegsLocked() (saved []savedLeg, _ error) {
 			return nil, errors.New("the lease in the visit's slot is not attached yet")
 		}
 		next := savedLeg{id: l.id}
+		if !r.isSavedLocked(l.id) {
+			continue
+		}
 		if r.isResumableLocked(l) {
 			l.discardReadInputs()
 			next.position = &legPosition{
