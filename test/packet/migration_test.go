@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"
@@ -34,7 +33,6 @@ func checkMovedSession(t *testing.T, running *labtest.Lab, useIPv6 bool) {
 	running.RunCLI(t, "drain", "proxy-1", "--wait")
 	running.RunCLI(t, "drain", "proxy-1", "--undo")
 	c.runEcho(t)
-	time.Sleep(time.Second) // Until the next sweep, the gauge may count an outdated checkpoint.
 	testenv.WaitUntil(t, "the session has a checkpoint", func() bool {
 		count, err := monitor.SumGauge(running.RunCLI(t, "metrics", "proxy-2"), "sessions_checkpointed")
 		return err == nil && count == 1

@@ -41,8 +41,6 @@ type flow struct {
 	// notifyHeld receives each ACK that has to wait. It is nil once the
 	// watermark is final.
 	notifyHeld func(ack uint32)
-	// notifyReleased, if not nil, is called once, with the next segment that is released.
-	notifyReleased func(header rawtcp.Segment)
 }
 
 // advanceWatermark reports that byteCount bytes are durable, and whether they
@@ -105,10 +103,6 @@ func (f *flow) releaseLocked() {
 		} else {
 			f.state.releaseSegment(held)
 		}
-	}
-	if notify := f.notifyReleased; count > 0 && notify != nil {
-		f.notifyReleased = nil
-		notify(f.held[count-1].Segment)
 	}
 	if f.held = slices.Delete(f.held, 0, count); len(f.held) == 0 {
 		f.held = nil

@@ -5,12 +5,19 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/dataplane/rawtcp"
 )
 
-// retransmittedSegmentCount is below the initial congestion window.
-const retransmittedSegmentCount = 8
+const (
+	// retransmittedSegmentCount is below the initial congestion window.
+	retransmittedSegmentCount = 8
+	// probeAnswerMargin is added to two round trips.
+	probeAnswerMargin = 30 * time.Millisecond
+)
 
 // RestoreSocket returns a socket for Gate.Restore.
 func (state *State) RestoreSocket(route rawtcp.Route, keepAlive net.KeepAliveConfig) (*net.TCPConn, error) {
@@ -38,37 +45,40 @@ func (g *Gate) Restore(socket *net.TCPConn, state State, log Log) (_ *Conn, star
 	return c, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		log.AppendWire(nil, func() { c.startSending(output) })
 		c.appendLocked(nil, false)
+		log.AppendWire(nil, func() { c.startSending(output) })
 	}, nil
 }
 
-// startSending sends a window probe, which the watermark does not cover yet. Its header is that of the retransmission.
+// startSending sends a window probe, whose answer shows how much of output the peer has.
 func (c *Conn) startSending(output []byte) {
-	c.flow.mutex.Lock()
-	c.flow.notifyReleased = func(header rawtcp.Segment) { c.retransmitOutput(header, output) }
-	c.flow.mutex.Unlock()
 	c.flow.state.dropSegments(silencedFlags)
 	c.repairMutex.Lock()
 	defer c.repairMutex.Unlock()
-	_ = rawtcp.Control(c.raw, rawtcp.SendWindowProbe) // It fails only for a closed socket.
+	if rawtcp.Control(c.raw, rawtcp.SendWindowProbe) == nil && len(output) > 0 { // It fails only for a closed socket.
+		time.AfterFunc(2*c.first.Parameters.RoundTrip+probeAnswerMargin, func() {
+			if err := rawtcp.Control(c.raw, func(fd int) error { return c.retransmitOutput(fd, output) }); err != nil {
+				slog.Debug("a restored connection waits for its retransmission timeout", "destination", c.flow.tuple.Destination, "error", err)
+			}
+		})
+	}
 }
 
-// retransmitOutput sends the start and the end of what the former owner may not have sent. The kernel has no
+// retransmitOutput sends the start and the end of what the former owner has not delivered. The kernel has no
 // round-trip time yet, and would wait for a second. The SACK of the last segment makes it send those in between.
-func (c *Conn) retransmitOutput(header rawtcp.Segment, output []byte) {
-	unacknowledgedCount, err := c.CountUnacknowledged()
-	offset := max(len(output)-unacknowledgedCount, 0)
-	payloads := slices.Collect(slices.Chunk(output[offset:], c.first.Parameters.MaxPayloadSize))
-	header.Flags, header.Blocks, header.TruncatedSize = rawtcp.ACK|rawtcp.PSH, nil, 0
+func (c *Conn) retransmitOutput(fd int, output []byte) error {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
+	if err != nil || info.Bytes_acked >= uint64(len(output)) {
+		return err
+	}
+	segment, err := c.first.BuildHeader(fd)
+	segment.Sequence, segment.Ack = c.first.SendSequence+uint32(info.Bytes_acked), c.flow.dataWatermark.Load()
+	payloads := slices.Collect(slices.Chunk(output[info.Bytes_acked:], c.first.Parameters.MaxPayloadSize))
 	for index, payload := range payloads {
-		if err == nil && (index < retransmittedSegmentCount || index == len(payloads)-1) {
-			header.Sequence, header.Payload = c.first.SendSequence+uint32(offset), payload
-			err = c.gate.sender.Send(header)
+		if segment.Payload = payload; err == nil && (index < retransmittedSegmentCount || index == len(payloads)-1) {
+			err = c.gate.sender.Send(segment)
 		}
-		offset += len(payload)
+		segment.Sequence += uint32(len(payload))
 	}
-	if err != nil {
-		slog.Debug("a restored connection waits for its retransmission timeout", "destination", header.Destination, "error", err)
-	}
+	return err
 }

@@ -72,6 +72,20 @@ func (state *State) ReadClock(fd int) error {
 	return s.err
 }
 
+// BuildHeader returns a segment with data of the restored socket fd, without its sequence numbers and payload.
+func (state *State) BuildHeader(fd int) (Segment, error) {
+	level, option := unix.SOL_IPV6, unix.IPV6_UNICAST_HOPS
+	if state.Tuple.Source.Addr().Is4() {
+		level, option = unix.SOL_IP, unix.IP_TTL
+	}
+	hopLimit, err := unix.GetsockoptInt(fd, level, option)
+	s := repairSocket{fd: fd, err: err}
+	return Segment{
+		Tuple: state.Tuple, Network: Network{HopLimit: uint8(hopLimit)}, Flags: ACK | PSH, Window: restoredWindowSize >> state.Parameters.LocalScale,
+		HasTimestamp: state.Parameters.HasTimestamps, Timestamp: s.getOption(unix.TCP_TIMESTAMP),
+	}, s.err
+}
+
 func (s *repairSocket) setWindow(window repairWindow) {
 	encoded := unsafe.String((*byte)(unsafe.Pointer(&window)), unsafe.Sizeof(window))
 	s.addError(unix.TCP_REPAIR_WINDOW, unix.SetsockoptString(s.fd, unix.SOL_TCP, unix.TCP_REPAIR_WINDOW, encoded))

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/cpu"
@@ -36,6 +37,7 @@ type Parameters struct {
 	HasTimestamps, HasSACK, HasECN bool
 	// MaxPayloadSize is the limit for a segment to the peer that has no SACK option.
 	MaxPayloadSize int
+	RoundTrip      time.Duration
 }
 
 // GetParameters returns the parameters of the TCP socket fd.
@@ -51,7 +53,7 @@ func GetParameters(fd int) (Parameters, error) {
 		scales = scales<<4 | scales>>4
 	}
 	return Parameters{
-		LocalScale: scales >> 4, PeerScale: scales & 0xf, MaxPayloadSize: int(info.Snd_mss),
+		LocalScale: scales >> 4, PeerScale: scales & 0xf, MaxPayloadSize: int(info.Snd_mss), RoundTrip: time.Duration(info.Rtt) * time.Microsecond,
 		HasTimestamps: info.Options&timestampsBit != 0, HasSACK: info.Options&sackBit != 0, HasECN: info.Options&ecnBit != 0,
 	}, nil
 }
