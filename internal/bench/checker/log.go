@@ -104,8 +104,39 @@ func (m *mergedLog) addStream(host *HostEvidence, stream *history.LogStream, fen
 	m.replyEnds = slices.Compact(m.replyEnds)
 }
 
+// addRepeatedRecords follows all calls of addStream. A void record counts as a copy of the one that
+// has replaced it if that repeats it, which its time of appending shows.
+func (m *mergedLog) addRepeatedRecords(host *HostEvidence, stream *history.LogStream, fence uint64) {
+	for _, void := range stream.Wire {
+		if void.Sequence >= fence {
+			addOriginal(m.wire, void.Sequence, storedCopy{host: host, stream: stream, syncTime: void.SyncTime}, func(valid history.WireRecord) bool {
+				valid.SyncTime = void.SyncTime
+				return valid == void
+			})
+		}
+	}
+	for _, void := range stream.Owners {
+		if void.Sequence >= fence {
+			addOriginal(m.owners, void.Sequence, storedCopy{host: host, stream: stream, syncTime: void.SyncTime}, func(valid history.OwnerRecord) bool {
+				valid.SyncTime = void.SyncTime
+				return valid == void
+			})
+		}
+	}
+}
+
+func addOriginal[T any](records []replicated[T], sequence uint64, original storedCopy, isRepetition func(T) bool) {
+	if index, found := findSequence(records, sequence); found && isRepetition(records[index].record) {
+		records[index].copies = append(records[index].copies, original)
+	}
+}
+
+func findSequence[T any](records []replicated[T], sequence uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(records, sequence, func(r replicated[T], sequence uint64) int { return cmp.Compare(r.sequence, sequence) })
+}
+
 func addCopy[T any](records []replicated[T], sequence uint64, record T, stored storedCopy) []replicated[T] {
-	index, found := slices.BinarySearchFunc(records, sequence, func(r replicated[T], sequence uint64) int { return cmp.Compare(r.sequence, sequence) })
+	index, found := findSequence(records, sequence)
 	if !found {
 		records = slices.Insert(records, index, replicated[T]{sequence: sequence, record: record})
 	}

@@ -105,10 +105,12 @@ func joinEvidence(evidence *Evidence) []*session {
 		}
 	}
 	takeovers := indexTakeovers(evidence)
-	for _, host := range evidence.Hosts {
-		for _, stream := range host.Streams {
-			if t := tracesByID[stream.SessionID]; t != nil {
-				t.log.addStream(host, stream, takeovers.findFence(stream))
+	for _, addRecords := range []func(*mergedLog, *HostEvidence, *history.LogStream, uint64){(*mergedLog).addStream, (*mergedLog).addRepeatedRecords} {
+		for _, host := range evidence.Hosts {
+			for _, stream := range host.Streams {
+				if t := tracesByID[stream.SessionID]; t != nil {
+					addRecords(&t.log, host, stream, takeovers.findFence(stream))
+				}
 			}
 		}
 	}

@@ -58,7 +58,8 @@ func (r *Reader) readSorted(ctx context.Context, filter record.Filter, visit fun
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
-		if next.Session == current.Session && next.Epoch < current.Epoch {
+		// A successor repeats the records that may not be durable, and their originals count as copies.
+		if next.Session == current.Session && next.Epoch < current.Epoch && (next.Sequence != current.Sequence || !next.Time.Equal(current.Time) || next.Type != current.Type) {
 			continue
 		}
 		if current.Copies == nil || next.Session != current.Session || next.Sequence != current.Sequence {
@@ -74,8 +75,14 @@ func (r *Reader) readSorted(ctx context.Context, filter record.Filter, visit fun
 			}
 		}
 		node := nodes[next.nodeIndex]
-		if len(current.Copies) == 0 || current.Copies[len(current.Copies)-1].Node != node.Name {
-			current.Copies = append(current.Copies, Copy{Node: node.Name, Machine: node.Machine, SyncTime: next.syncTime, Estimated: next.estimated})
+		added := Copy{Node: node.Name, Machine: node.Machine, SyncTime: next.syncTime, Estimated: next.estimated}
+		if index := slices.IndexFunc(current.Copies, func(known Copy) bool { return known.Node == node.Name }); index < 0 {
+			current.Copies = append(current.Copies, added)
+		} else if added.SyncTime.Before(current.Copies[index].SyncTime) {
+			current.Copies[index] = added
+		}
+		if next.Epoch < current.Epoch {
+			slices.SortStableFunc(current.Copies, func(a, b Copy) int { return a.SyncTime.Compare(b.SyncTime) })
 		}
 	}
 	if current.Copies != nil {

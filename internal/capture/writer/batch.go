@@ -18,9 +18,11 @@ const (
 // batch is a pooled buffer of records. Its lane's mutex guards it while it is
 // queued. After sealing it is immutable, and all links send the same bytes.
 type batch struct {
-	lane                     *lane
-	data                     record.Batch
-	streams                  []*Stream
+	lane    *lane
+	data    record.Batch
+	streams []*Stream
+	// number counts the batches of the lane.
+	number                   uint64
 	creationTime, submitTime time.Time
 	// completion is set if the batch was queued sealed, and is closed when it is durable.
 	completion chan struct{}
@@ -38,6 +40,7 @@ type batch struct {
 	referenceCount atomic.Int32
 }
 
+// allocateBatch requires the mutex.
 func (l *lane) allocateBatch() *batch {
 	allocated, ok := l.batchPool.Get().(*batch)
 	if !ok {
@@ -45,6 +48,8 @@ func (l *lane) allocateBatch() *batch {
 	}
 	allocated.data = record.NewBatch(allocated.data)
 	allocated.creationTime, allocated.completion = time.Now(), nil
+	l.batchCount++
+	allocated.number, l.unfinishedNumbers = l.batchCount, append(l.unfinishedNumbers, l.batchCount)
 	allocated.due.Store(false)
 	allocated.submitted.Store(false)
 	allocated.isDueSoon.Store(false)

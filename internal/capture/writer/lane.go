@@ -51,6 +51,9 @@ type lane struct {
 	mutex sync.Mutex
 	// queue holds the batches that are not yet submitted. All but the last are full.
 	queue []*batch
+	// unfinishedNumbers has those of the batches that are not durable, in order.
+	unfinishedNumbers []uint64
+	batchCount        uint64
 
 	// stateMutex guards the rest. It is taken before the mutex of a stream.
 	stateMutex sync.Mutex
@@ -231,6 +234,9 @@ func (l *lane) Complete(durable *batch) {
 		latency := min(time.Since(durable.submitTime), maxLatencySample).Microseconds()
 		l.writer.squaredLatencySum.Add(latency * latency)
 	}
+	l.mutex.Lock()
+	l.unfinishedNumbers = slices.DeleteFunc(l.unfinishedNumbers, func(number uint64) bool { return number == durable.number })
+	l.mutex.Unlock()
 	l.writer.reportDurable(len(durable.data))
 	for _, stream := range durable.streams {
 		stream.completeBatch(durable)

@@ -52,7 +52,28 @@ type Position struct {
 	RequiredSequence uint64
 	// records ends at LastSequence, and has all others that may not be durable.
 	records []byte
-	window  wireWindow
+	// batchNumber is that of the last batch with one of records.
+	batchNumber uint64
+	window      wireWindow
+}
+
+// GetDurableMark returns a number that only rises, for Position.OmitDurableRecords.
+func (w *Writer) GetDurableMark() uint64 {
+	l := w.lanes[record.Interactive]
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.unfinishedNumbers) > 0 {
+		return l.unfinishedNumbers[0] - 1
+	}
+	return l.batchCount
+}
+
+// OmitDurableRecords takes a result of GetDurableMark from the position's writer. The next writer
+// would otherwise repeat the last exchange of an idle session, and readers would retract the original.
+func (p *Position) OmitDurableRecords(mark uint64) {
+	if p.batchNumber <= mark {
+		p.records = nil
+	}
 }
 
 // GetPosition returns the position after the last record.
@@ -62,6 +83,11 @@ func (s *Stream) GetPosition() Position {
 	position := Position{LastSequence: s.lastSequence, Epoch: s.epoch, records: s.recent.encoded, window: s.window}
 	if !s.isDurableLocked(s.recent.requiredSequence) {
 		position.RequiredSequence = s.recent.requiredSequence
+	}
+	for _, pending := range s.pending {
+		if pending.batch.lane.id == record.Interactive {
+			position.batchNumber = pending.batch.number
+		}
 	}
 	// An input that began in these bytes is stored whole, and not as a reference.
 	position.window.data, position.window.buffer = nil, nil

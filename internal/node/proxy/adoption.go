@@ -132,6 +132,7 @@ func (a *restoredSession) restoreConnection(s *server) (*connection, error) {
 		_ = steer.SetSwitch(steer.Flow{Source: binding.Source, Target: binding.Target}, switchAddress)
 	}
 	state.log.Epoch = uint16(a.adoption.Epoch)
+	state.log.OmitDurableRecords(a.adoption.Mark)
 	log, resumeLog, err := s.capture.PrepareStream(sessionID, binding.Source.Addr(), state.log)
 	if err != nil {
 		return nil, errors.Join(err, socket.SetLinger(0), socket.Close())

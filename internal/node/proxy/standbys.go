@@ -46,7 +46,7 @@ func (s *server) startMoves(ctx context.Context, credentials *pki.Credentials, m
 	standbyContext, stopStandbys := context.WithCancel(context.WithoutCancel(ctx))
 	captureTLS := credentials.ClientConfig(pki.RoleCapture)
 	s.standbys = standby.NewNode(standbyContext, standby.Options{
-		Hello: encodeStateFormat(), NewReplica: s.newReplica, RouteFlow: s.routeFlow,
+		Hello: encodeStateFormat(), GetMark: s.capture.GetDurableMark, NewReplica: s.newReplica, RouteFlow: s.routeFlow,
 		CanAdopt: func() bool { return s.isReady() && !s.moves.isDrained.Load() },
 		DialPeer: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
 			return commitTunnel.Open(ctx, s.moves.proxies, address.String())

@@ -113,6 +113,7 @@ func (r *relay) joinTransferLocked(next *pendingCommit) {
 		confirmed <- fmt.Errorf("the session cannot move: %w", k.lastErr)
 	default:
 		next.confirmed, r.owner.phase = confirmed, ownerInDoubt
+		next.requiredSequence = r.socket.log.GetPosition().LastSequence // The successor then repeats no record.
 	}
 	k.transfer.confirmed = nil
 }

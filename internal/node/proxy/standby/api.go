@@ -61,6 +61,8 @@ type Adoption struct {
 	FormerOwner string
 	// Hello is that of the former owner's Options.
 	Hello []byte
+	// Mark is the latest result of its Options.GetMark that has arrived.
+	Mark  uint64
 	Cause Cause
 }
 
@@ -86,6 +88,8 @@ type Restored interface {
 type Options struct {
 	// Hello is sent once on each connection to a standby.
 	Hello []byte
+	// GetMark returns a number that travels with each batch and heartbeat.
+	GetMark func() uint64
 	// NewReplica is called for a session's first commit that reaches this proxy.
 	NewReplica func(sessionID string) Replica
 	// CanAdopt reports whether the proxy accepts transfers: it is ready, and not drained.

@@ -2,23 +2,30 @@ package standby
 
 import (
 	"context"
+	"encoding/binary"
 	"log/slog"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/cluster/commit"
 )
 
-const takeoverPollInterval = 10 * time.Millisecond
+const (
+	takeoverPollInterval = 10 * time.Millisecond
+	// markSize is that of the result of Options.GetMark, which ends each batch.
+	markSize = 8
+)
 
 // inbound is the connection from an owner. It implements commit.ReceiverEffects.
 type inbound struct {
 	node      *Node
 	ownerName string
 	hello     []byte
+	mark      atomic.Uint64
 
 	// mutex guards receiver, its replicas, and writes to conn.
 	mutex    sync.Mutex
@@ -51,9 +58,11 @@ func (in *inbound) readBatches() {
 	in.callReceiver(func() { in.hello = slices.Clone(hello) })
 	for err == nil {
 		var batch []byte
-		if batch, err = in.conn.readFrame(); err != nil {
+		if batch, err = in.conn.readFrame(); err != nil || len(batch) < markSize {
 			break
 		}
+		in.mark.Store(binary.LittleEndian.Uint64(batch[len(batch)-markSize:]))
+		batch = batch[:len(batch)-markSize]
 		in.callReceiver(func() {
 			if in.isAckDue, err = true, in.receiver.HandleBatch(batch); err != nil {
 				slog.Error("discarding the replicas of a proxy", "proxy", in.ownerName, "error", err)

@@ -107,7 +107,7 @@ func runWithPair(t *testing.T, disablesTakeover bool, test func(*testPair)) {
 			NewReplica: func(string) Replica { return &p.testSession }, CanAdopt: func() bool { return true },
 			RouteFlow: func(steer.Claim) { time.Sleep(100 * time.Millisecond); p.addEvent("route") }, DialArbiter: dialArbiter(new(atomic.Bool)),
 		})
-		owner := NewNode(ctx, Options{Hello: []byte("schema"), DialArbiter: dialArbiter(&p.isOwnerCut), DialPeer: func(context.Context, netip.AddrPort) (net.Conn, error) {
+		owner := NewNode(ctx, Options{GetMark: func() uint64 { return 0 }, Hello: []byte("schema"), DialArbiter: dialArbiter(&p.isOwnerCut), DialPeer: func(context.Context, netip.AddrPort) (net.Conn, error) {
 			client, accepted := connectPair(ctx, &p.isOwnerCut)
 			go standby.ServePeer("owner", accepted)
 			return client, nil

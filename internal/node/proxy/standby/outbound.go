@@ -2,6 +2,7 @@ package standby
 
 import (
 	"context"
+	"encoding/binary"
 	"log/slog"
 	"slices"
 	"time"
@@ -113,6 +114,7 @@ func (o *outbound) writeBatches() {
 		o.node.mutex.Lock()
 		batch = o.channel.TakeBatch(recycleBuffer(batch))
 		if o.node.unlockAndNotify(); len(batch) > 0 {
+			batch = binary.LittleEndian.AppendUint64(batch, o.node.options.GetMark())
 			err = o.conn.writeFrame(batch)
 		}
 	}

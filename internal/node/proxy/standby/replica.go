@@ -27,7 +27,7 @@ func (r *replica) restoreSession(adoption commit.Adoption) Restored {
 	}
 	restored, err := r.Restore(Adoption{
 		State: adoption.State, Attachments: adoption.Attachments, Epoch: adoption.Epoch,
-		FormerOwner: r.inbound.ownerName, Hello: r.inbound.hello, Cause: cause,
+		FormerOwner: r.inbound.ownerName, Hello: r.inbound.hello, Mark: r.inbound.mark.Load(), Cause: cause,
 	})
 	if err != nil {
 		restoreWarnings.Do(func() {
