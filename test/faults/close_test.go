@@ -2,9 +2,12 @@ package faults_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
+	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -42,21 +45,19 @@ func TestClosedSessionIsNotResumed(t *testing.T) {
 	testenv.WaitUntil(t, "the log has closed the sessions", func() bool { return c.countEndedSessions() == len(clients) })
 }
 
-func TestCloseWaitsForTheLogUntilItsTimeout(t *testing.T) {
+func TestCloseWaitsForTheStandbyAndNotForTheLog(t *testing.T) {
 	t.Parallel()
-	const revocationTimeout = time.Second
-	c := startCluster(t, "smtp", lab.Options{})
-	clients := c.startOnFirstProxy(1)
-	c.waitForQuietCheckpoints(len(clients))
-	testenv.RequireNoError(t, errors.Join(c.Kill("capture-1"), c.Kill("capture-2")))
-	startTime := time.Now()
+	c := startCluster(t, "smtp", lab.Options{Sessions: synchronousStandby})
+	clients := c.startSilentClients(1)
+	testenv.RequireNoError(t, errors.Join(c.Kill("capture-1"), c.Kill("capture-2"), c.Pause("proxy-2")))
 	sendFINs(t, clients)
-	testenv.WaitUntil(t, "the proxy has acknowledged each FIN", func() bool {
-		return c.runScript(lab.AttackerNamespace, "ss --tcp --no-header state fin-wait-1") == ""
-	})
-	if delay := time.Since(startTime); delay < revocationTimeout {
-		t.Errorf("the FINs were acknowledged after %s without a durable record, expected at least %s", delay, revocationTimeout)
+	if line, err := clients[0].readLine(time.Second); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the client received %q and the error %v while its standby could resume the session", line, err)
 	}
+	if sockets := c.runScript(lab.AttackerNamespace, "ss --tcp --no-header state fin-wait-1"); strings.Count(sockets, c.service.Address.String()) != len(clients) {
+		t.Errorf("expected %d sockets with an unacknowledged FIN:\n%s", len(clients), sockets)
+	}
+	testenv.RequireNoError(t, c.Resume("proxy-2"))
 	requireFINs(t, clients)
 }
 
@@ -71,24 +72,28 @@ func (c *cluster) stopFirstProxyWithoutLog() {
 	c.waitForLogLine("switch-1", `resetting the flows of a lost proxy" node=switch-1 proxy=proxy-1`)
 }
 
-func TestStoppingProxyWithoutTheLogRemovesItsCheckpoints(t *testing.T) {
+func TestStoppingProxyGivesItsSessionsAway(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, "smtp", lab.Options{})
-	clients := c.startOnFirstProxy(1)
-	c.waitForQuietCheckpoints(len(clients))
-	c.stopFirstProxyWithoutLog()
-	requireFINs(t, clients)
-	if c.countLogLines("proxy-2", takeoverMessage) > 0 {
-		t.Fatal("proxy-2 ran a takeover, expected no checkpoint of a closed session")
+	for _, switchCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(switchCount, " switches"), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, "smtp", lab.Options{SwitchCount: switchCount})
+			c.routeThroughSwitch(1)
+			clients := c.startSilentClients(1)
+			c.stopFirstProxyWithoutLog()
+			requireReplies(t, clients)
+		})
 	}
 }
 
-func TestStoppingProxyKeepsTheCheckpointsOfSilencedSessions(t *testing.T) {
+func TestStoppingProxyClosesTheSessionsThatItsStandbyRefuses(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, "smtp", lab.Options{SwitchCount: 2})
-	c.routeThroughSwitch(1)
-	clients := c.startOnFirstProxy(1)
-	c.waitForQuietCheckpoints(len(clients))
+	c := startCluster(t, "smtp", lab.Options{})
+	clients := c.startSilentClients(1)
+	c.RunCLI(t, "drain", "proxy-2", "--wait")
 	c.stopFirstProxyWithoutLog()
-	requireReplies(t, clients)
+	requireFINs(t, clients)
+	if count := c.readProxyGauge("proxy-2", "sessions_active"); count > 0 {
+		t.Fatalf("proxy-2 has resumed %d closed sessions", count)
+	}
 }

@@ -29,21 +29,24 @@ func TestSessionSurvivesItsProxyInEachVoteState(t *testing.T) {
 func testTakeoverPoints(t *testing.T, subject exchange, points []crashPoint) {
 	c := startWithFailpoints(t, labtest.BuildWithFailpoints(t), lab.Options{Sessions: shortGracePeriod})
 	for _, point := range points {
-		// A session whose first primary is clean has no promotion by vote.
+		// A session whose first primary is clean has no promotion by vote. It stays open, so that the next gets another.
+		var clients []*client
 		testenv.WaitUntil(t, "a session reaches the state: "+point.state, func() bool {
 			c.RunCLI(t, "drain", "proxy-2", "--wait")
 			interrupted := c.startSession(sender, recipient)
-			defer interrupted.Close()
+			clients = append(clients, interrupted)
 			c.RunCLI(t, "drain", "proxy-2", "--undo")
-			c.waitForCheckpoints(1)
+			c.waitForCheckpoints(len(clients))
 			c.setCrashPoint("proxy-1", point.pattern)
 			if err := interrupted.runExchanges(subject, recipient, subject, recipient); err != nil {
 				t.Fatalf("%s: %v", point.state, err)
 			}
 			c.clearCrashPoint("proxy-1")
 			c.checkHistories(interrupted)
-			return c.readProxyGauge("proxy-2", "sessions_active") == 1
+			return c.readProxyGauge("proxy-2", "sessions_active") > 0
 		})
+		requireReplies(t, clients)
+		runConcurrently(t, len(clients), func(index int) error { return clients[index].Close() })
 		c.waitForExit("proxy-1")
 		c.waitForEmptyDecoys()
 		testenv.RequireNoError(t, c.Restart("proxy-1"))
@@ -51,10 +54,12 @@ func testTakeoverPoints(t *testing.T, subject exchange, points []crashPoint) {
 	}
 }
 
-// The owner neither gives its paused standby up nor is replaced, so no commit is confirmed.
+// synchronousStandby keeps an owner from giving a paused standby up, so that no commit is confirmed.
+var synchronousStandby = config.Sessions{StandbyTimeout: time.Minute, TakeoverTimeout: 2 * time.Minute}
+
 func TestNoEffectPrecedesItsCommit(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, "smtp", lab.Options{Sessions: config.Sessions{StandbyTimeout: time.Minute, TakeoverTimeout: 2 * time.Minute}})
+	c := startCluster(t, "smtp", lab.Options{Sessions: synchronousStandby})
 	clients := c.startSilentClients(1)
 	marked := exchange{"NOOP uncommitted", "250 2.0.0 Ok"}
 	testenv.RequireNoError(t, c.Pause("proxy-2"))

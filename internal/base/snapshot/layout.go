@@ -23,6 +23,7 @@ type layout struct {
 	size      uintptr
 	// leaves has one part for each field. In parts, adjacent plain ones are merged.
 	leaves, parts []part
+	removedPaths  []string
 	fingerprint   uint32
 	// isPlain is set if consecutive values can be copied at once.
 	isPlain, isPreparer bool
@@ -154,7 +155,11 @@ func (b layoutBuilder) addFields(l *layout, outer part) {
 		}
 		added := part{offset: outer.offset + field.Offset, valueType: field.Type, isImmutable: option == "immutable"}
 		added.Path = strings.TrimPrefix(outer.Path+"."+cmp.Or(name, field.Name), ".")
-		b.addLeaves(l, added)
+		if option == "removed" {
+			l.removedPaths = append(l.removedPaths, added.Path)
+		} else {
+			b.addLeaves(l, added)
+		}
 	}
 }
 

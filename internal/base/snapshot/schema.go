@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"reflect"
 	"slices"
+	"strings"
 	"unsafe"
 )
 
@@ -60,17 +61,6 @@ func DeriveSchema(roots ...any) Schema {
 	return schema
 }
 
-// ListFields returns the fields of the named types in DeriveSchema(roots...), by the name of the type.
-func ListFields(roots ...any) map[string][]Field {
-	schema, fields := DeriveSchema(roots...), map[string][]Field{}
-	for _, l := range listLayouts(roots) {
-		if l.valueType.PkgPath() != "" {
-			fields[l.valueType.String()] = schema[l.fingerprint]
-		}
-	}
-	return fields
-}
-
 func listLayouts(roots []any) (listed []*layout) {
 	isListed := map[*layout]bool{nil: true}
 	addLayout := func(l *layout) {
@@ -102,12 +92,8 @@ func (d *decoder) convertValues(first unsafe.Pointer, l *layout, count int, fing
 		failf("the writer's schema has no type with the fingerprint %#x", fingerprint)
 	}
 	targets := make([]*part, len(fields))
-	for index := 0; l != nil && index < len(fields); index++ {
-		if leafIndex := slices.IndexFunc(l.leaves, func(leaf part) bool { return leaf.Path == fields[index].Path }); leafIndex >= 0 {
-			targets[index] = &l.leaves[leafIndex]
-		} else if fields[index].Path == "" || len(l.leaves) == 1 && l.leaves[0].Path == "" {
-			failf("type %s is a struct in only one of the two builds", l.valueType)
-		}
+	if l != nil {
+		l.matchFields(fields, targets)
 	}
 	for valueIndex := range uintptr(count) {
 		for index, field := range fields {
@@ -117,6 +103,23 @@ func (d *decoder) convertValues(first unsafe.Pointer, l *layout, count int, fing
 				d.convertField(unsafe.Add(first, valueIndex*l.size+target.offset), target, field)
 			}
 		}
+	}
+}
+
+// matchFields finds the leaf for each of written. A type that has both lost and gained fields may have
+// had one renamed or moved, whose value must not be dropped.
+func (l *layout) matchFields(written []Field, targets []*part) {
+	matchCount, unknownIndex := 0, -1
+	for index, field := range written {
+		isRemoved := func(path string) bool { return field.Path == path || strings.HasPrefix(field.Path, path+".") }
+		if leafIndex := slices.IndexFunc(l.leaves, func(leaf part) bool { return leaf.Path == field.Path }); leafIndex >= 0 {
+			targets[index], matchCount = &l.leaves[leafIndex], matchCount+1
+		} else if !slices.ContainsFunc(l.removedPaths, isRemoved) {
+			unknownIndex = index
+		}
+	}
+	if unknownIndex >= 0 && matchCount < len(l.leaves) {
+		failf("type %s has new fields, and lacks the field %q of the snapshot", l.valueType, written[unknownIndex].Path)
 	}
 }
 

@@ -25,6 +25,7 @@ type earlierState struct {
 }
 
 type laterItem struct {
+	_     struct{} `snapshot:"removed,removed"`
 	name  string
 	added []byte
 	count int64
@@ -59,16 +60,17 @@ func TestBuildsWithOtherStructsExchangeState(t *testing.T) {
 	if !reflect.DeepEqual(later, expected) || later.first != later.items[1] {
 		t.Fatalf("decoded %+v, expected %+v", later, expected)
 	}
-	var earlier earlierState
+	var earlier struct{ items []*struct{ count int16 } }
 	later.items[0].added = []byte("added")
 	testenv.RequireNoError(t, convertState(t, &later, &earlier))
-	if items[0].removed = nil; !reflect.DeepEqual(earlier.items, items) || !earlier.oldName {
-		t.Errorf("the earlier build decoded %+v", earlier)
+	if len(earlier.items) != 2 || earlier.items[0].count != -2 || earlier.items[1].count != 3 {
+		t.Errorf("a build with fewer fields decoded %+v", earlier)
 	}
 }
 
 func TestIncompatibleFieldsAreRefused(t *testing.T) {
 	cases := [][2]any{
+		{&struct{ size int }{1}, &struct{ length int }{}},
 		{&struct{ size int }{1 << 20}, &struct{ size int16 }{}},
 		{&struct{ size int }{-1}, &struct{ size uint64 }{}},
 		{&struct{ size int }{1}, &struct{ size string }{}},

@@ -10,7 +10,8 @@
 //
 // The encoding has no field names. A build whose structs differ needs the writer's
 // Schema, and matches the fields by name: it ignores unknown ones, leaves missing ones
-// zero, and converts between integer types. `snapshot:"name"` keeps a renamed field's name.
+// zero, and converts between integer types. It refuses a type that has both kinds, so a renamed
+// field needs the tag `snapshot:"formerName"`, and one that is gone `_ struct{} snapshot:"formerName,removed"`.
 //
 // Equal graphs have equal encodings, so that a difference between two is short.
 package snapshot

@@ -29,6 +29,8 @@ const (
 	uncommittedOutputLimit = 256 << 10
 	// idleRetainedSize bounds the written bytes that an idle session keeps although they are acknowledged.
 	idleRetainedSize = 16 << 10
+	// A state above largeStateSize, such as a flood of tiny messages, delays the next commit by stateByteTime for each byte.
+	largeStateSize, stateByteTime = 256 << 10, 16 * time.Nanosecond
 	// endTimeout bounds the wait of a close for its confirmation, without which it is silent.
 	endTimeout = 3 * time.Second
 )
@@ -55,6 +57,8 @@ type commitState struct {
 	isOverdue bool
 	// dueTickCount counts the calls of reviewCommits since a commit became due.
 	dueTickCount int
+	// earliestTime is zero unless the latest checkpoint was large.
+	earliestTime time.Time
 	// outputSize is what the legs have sent since the latest commit.
 	outputSize int
 
@@ -189,6 +193,10 @@ func (r *relay) commitIfDueLocked() {
 	if !isDue && (k.hasCheckpoint || !needsCheckpoint) || needsCheckpoint && !isAtRest || k.isInFlight.Load() || r.owner.phase == ownerInDoubt && k.session != nil {
 		return
 	}
+	if needsCheckpoint && !k.earliestTime.IsZero() && time.Now().Before(k.earliestTime) {
+		k.timer.Reset(k.earliestTime)
+		return
+	}
 	// Whatever is queued from now on sets it again.
 	isDue = r.socket.queue.isCommitDue.Swap(false)
 	next, err := &pendingCommit{}, errExcluded
@@ -232,6 +240,9 @@ func (r *relay) beginCommitLocked(next *pendingCommit) {
 		r.scheduleAcknowledgement()
 	}
 	k.isOverdue, k.dueTickCount, k.outputSize = false, 0, 0
+	if k.earliestTime = (time.Time{}); len(next.State) > largeStateSize {
+		k.earliestTime = time.Now().Add(time.Duration(len(next.State)) * stateByteTime)
+	}
 	next.sequence = r.socket.barrier.Load()
 	r.listCommittedLegsLocked(next)
 	r.takeRecyclableLocked(next)

@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -89,12 +88,10 @@ func (c *connection) releaseLog() {
 	c.socket.log.Close()
 }
 
-// trackConnection lets the server abort the session, as it does when ctx ends,
+// trackConnection lets the server move or abort the session, as it does when ctx ends,
 // until the result is called.
 func (c *connection) trackConnection(ctx context.Context) (untrack func()) {
-	stop := context.AfterFunc(ctx, func() {
-		c.abortSession(errors.New("proxy stopped"))
-	})
+	stop := context.AfterFunc(ctx, c.handleStop)
 	c.server.connections.Store(c, nil)
 	return func() {
 		c.trackClosedSocket()

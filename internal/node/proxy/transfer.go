@@ -12,8 +12,12 @@ import (
 	"decoysplice/internal/node/proxy/standby"
 )
 
-// restTimeout bounds the wait of a transfer for its last checkpoint.
-const restTimeout = time.Second
+const (
+	// restTimeout bounds the wait of a transfer for its last checkpoint.
+	restTimeout = time.Second
+	// stopTransferTimeout bounds the transfers of a proxy that stops.
+	stopTransferTimeout = 5 * time.Second
+)
 
 // ownerPhase says whether a relay may act on its session.
 type ownerPhase int
@@ -127,6 +131,15 @@ func (r *relay) endTransfer(err error) error {
 		r.stepLocked(func(time.Duration) {})
 	}
 	return err
+}
+
+// handleStop closes the session of a proxy that stops, unless its standby takes it at once.
+func (c *connection) handleStop() {
+	abort := func() { c.abortSession(errors.New("proxy stopped")) }
+	defer time.AfterFunc(stopTransferTimeout, abort).Stop()
+	if r := c.relay.Load(); r == nil || r.transferSession(context.Background()) != nil {
+		abort()
+	}
 }
 
 // dropSession ends a session that has another owner, without a record. That owner may

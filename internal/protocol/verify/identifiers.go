@@ -38,14 +38,15 @@ func (t *fieldType) isRestoredInFiles() bool { return t.name == "random" }
 // identifierMap is a one-to-one map for each type. Its arrays are indexed by
 // protocol.Direction: Input leads from the attacker's values to the decoy's.
 type identifierMap struct {
-	pairs [2]map[identifierKey]string
+	pairs [2]map[identifierKey]string `snapshot:"-"`
 	// uncommitted lists the pairs that the current comparison added.
 	uncommitted []identifierPair
 	// tokens indexes the committed tokens that need translation.
-	tokens [2]*tokenIndex
+	tokens [2]*tokenIndex `snapshot:"-"`
 	// positionalTypes lists the types, other than tokens, of which a committed
 	// identifier needs translation.
-	positionalTypes []*fieldType
+	positionalTypes []*fieldType `snapshot:"-"`
+	history         pairHistory
 }
 
 func (m *identifierMap) hasTranslation() bool {
@@ -87,6 +88,9 @@ func (m *identifierMap) rollBack(checkpoint int) {
 // commit makes the uncommitted pairs permanent and returns those that need
 // translation.
 func (m *identifierMap) commit() []identifierPair {
+	for _, pair := range m.uncommitted {
+		m.history.appendPair(pair)
+	}
 	translated := slices.DeleteFunc(m.uncommitted, func(pair identifierPair) bool { return !pair.needsTranslation() })
 	m.uncommitted = nil
 	for _, pair := range translated {

@@ -2,6 +2,7 @@ package verify_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -9,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"decoysplice/internal/base/snapshot"
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/verify"
@@ -33,6 +36,18 @@ func TestTranslateInputReplacesIdentifiers(t *testing.T) {
 		if input.Command != expected || string(input.Data) != expected || !input.Has(protocol.Translated) {
 			t.Errorf("%q became %q with data %q and flags %b", command, input.Command, input.Data, input.Flags)
 		}
+	}
+}
+
+func TestIdentifiersSurviveASnapshot(t *testing.T) {
+	current := newTranslatingLeg(t)
+	snapshot.Register(shell.Codec{})
+	externals := getCatalog(t).NameExternals()
+	encoded, err := snapshot.Encode(&current.Verifier, externals)
+	testenv.RequireNoError(t, errors.Join(err, snapshot.Decode(encoded, &current.Verifier, externals)))
+	const command, expected = "kill 4312; cd /tmp/tmp.AAAAAAAAAA", "kill 50000; cd /tmp/tmp.BBBBBBBBBB"
+	if actual := current.translateCommand(command).Command; actual != expected {
+		t.Errorf("%q became %q, expected %q", command, actual, expected)
 	}
 }
 
