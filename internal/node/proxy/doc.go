@@ -8,25 +8,26 @@
 //     bytes, and the adapter parses them (relay.readAttacker).
 //  2. The message is appended to the log, which raises the write barrier, and is
 //     reported to the machine without waiting for the sync (relay.submitLoggedInput).
-//  3. The machine's effects write it to the primary's lease, or queue it in that
-//     leg's outbox (effects.Send). Followers get it from the transcript.
+//  3. The machine's effects write it to the primary's lease, queue it in that leg's outbox, or
+//     withhold it until a commit (relay.sendInputLocked). Followers get it from the transcript.
 //  4. A worker reads the decoy's output and reports it (relay.readLeg).
 //  5. The machine releases the output after its vote, hold, commit and paced time.
 //     It is logged, and queued in the attacker's outbox (effects.Deliver).
-//  6. The outbox's writer has the adapter encode it. capturedConn.Write waits
-//     until the barrier is durable on two machines.
+//  6. The outbox's writer has the adapter encode it into the sendQueue, and makes a commit.
+//  7. A worker writes it to the socket once the standby has confirmed that, and the
+//     barrier is durable on two machines (relay.sendReleased).
 //
 // Each event of a session, timers included, is one step under relay.mutex. No
-// step waits for the network, but events wait while a migration's outcome is
+// step waits for the network, but events wait while a transfer's outcome is
 // unknown (ownerInDoubt). The lock order is:
 //
 //  1. relay.mutex
-//  2. An adapter's mutex (FlowController.Consume), or a lease's
-//  3. The mutexes of the capture writer, the pool, pacing, the forecast and timers
+//  2. An adapter's mutex (FlowController.Consume, a checkpoint), or a lease's
+//  3. The mutex of the gate.Conn
+//  4. The mutexes of the sendQueue, the standby.Node, the capture writer, the pool, pacing, the forecast and timers
 //
-// capturedConn.writeMutex is held during the wait for the barrier, so never with
-// relay.mutex. Callbacks of the log and of leases step in a new goroutine.
+// Callbacks of the log, of the standby and of leases step in a new goroutine.
 //
-// The visit*.go files share a machine among connections. checkpoint.go, replica*.go,
-// migration.go, takeover.go and adoption.go move a session to another proxy.
+// The visit*.go files share a machine among connections. commit.go, checkpoint.go and legstate.go
+// keep a session's standby current, and transfer.go and adoption.go move the session there.
 package proxy
