@@ -229,7 +229,8 @@ func TestReturningProxyIsFenced(t *testing.T) {
 	for fault, recovery := range map[lab.Action]lab.Action{"pause": "resume", "partition": "heal"} {
 		t.Run(string(fault), func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, "smtp", lab.Options{AgentCount: 1, FullCount: 1, FullSessionLimit: 1, Sessions: shortGracePeriod, Steering: config.Steering{LossTimeout: time.Minute}})
+			sessions := config.Sessions{LeaseGracePeriod: shortGracePeriod.LeaseGracePeriod, DisableTakeover: true}
+			c := startCluster(t, "smtp", lab.Options{AgentCount: 1, FullCount: 1, FullSessionLimit: 1, Sessions: sessions, Steering: config.Steering{LossTimeout: time.Minute}})
 			// A partition would not cut the Unix socket between proxy-1 and the agent.
 			c.RunCLI(t, "drain", "proxy-1", "--wait")
 			stale := c.startSession(sender, trigger)

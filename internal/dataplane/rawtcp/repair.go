@@ -97,6 +97,9 @@ func (state *State) RestoreSocket(route Route, keepAlive net.KeepAliveConfig, se
 	dialer.Control = func(_, _ string, raw syscall.RawConn) error {
 		return Control(raw, func(fd int) error {
 			s := repairSocket{fd: fd, err: route.BindTransparently(fd)}
+			// The connect would otherwise fix the size of segments at 536 bytes.
+			const minMSS, maxMSS = 88, 1<<15 - 1
+			s.setOption(unix.TCP_MAXSEG, min(max(state.PeerMSS, minMSS), maxMSS))
 			s.setOption(unix.TCP_REPAIR, unix.TCP_REPAIR_ON)
 			for queue, sequence := range map[int]uint32{sendQueue: state.SendSequence, receiveQueue: state.ReceiveSequence} {
 				s.setOption(unix.TCP_REPAIR_QUEUE, queue)

@@ -226,6 +226,9 @@ func (r *relay) continueSession(legs []resumedLeg, hasTranscript bool, promotion
 			r.awaitPromotionLocked(promotionEpoch)
 		}
 		for _, resumed := range legs {
+			if errors.Is(resumed.err, errOtherInputs) && r.machine.GetTier() == protocol.Cheap && r.isPrimaryLocked(&leg{id: resumed.id}) {
+				r.replacementDecoy = resumed.position.token.Decoy
+			}
 			if resumed.err != nil {
 				r.machine.HandleLegClosed(now, resumed.id, resumed.err)
 			}

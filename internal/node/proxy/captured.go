@@ -36,7 +36,9 @@ type capturedConn struct {
 	committer  atomic.Pointer[relay]
 	queue      sendQueue
 	// barrier is the sequence number that must be durable before a write.
-	barrier     atomic.Uint64
+	barrier atomic.Uint64
+	// wireSize counts the logged bytes.
+	wireSize    atomic.Uint64
 	waitSeconds prometheus.Observer
 }
 
@@ -226,6 +228,7 @@ func (c *capturedConn) abandon() {
 func (c *capturedConn) AppendWire(data []byte, handleDurable func()) {
 	if len(data) > 0 {
 		c.raiseBarrier(c.log.AppendWire(data))
+		c.wireSize.Add(uint64(len(data)))
 	}
 	c.notifyCommitted(handleDurable)
 }

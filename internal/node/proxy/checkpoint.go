@@ -173,7 +173,7 @@ func (r *relay) listExternals() []*snapshot.Externals {
 // discardAcknowledgedOutput reports whether the socket's queue has all bytes that the attacker may lack.
 func (r *relay) discardAcknowledgedOutput() (isComplete bool) {
 	size, writtenOffset := r.socket.queue.getRetainedSize()
-	if size == 0 {
+	if size == 0 || size < minDiscardedSize && r.commits.hasCheckpoint {
 		return true
 	}
 	// A write that follows getRetainedSize only makes the result smaller.

@@ -23,6 +23,12 @@ import (
 const (
 	// acknowledgementDelay lets a reply share the commit of its input's ACK.
 	acknowledgementDelay = 2 * time.Millisecond
+	// uploadAcknowledgementDelay replaces it in a slow upload, once more than uploadStartSize has opened
+	// the sender's window, and until uploadBatchSize waits. Each commit of an upload needs a sync of its own.
+	uploadAcknowledgementDelay                      = 16 * time.Millisecond
+	uploadStartSize, uploadBatchSize, minUploadSize = 256 << 10, 128 << 10, 4 << 10
+	// minDiscardedSize is the written size from which a commit asks the kernel what is acknowledged.
+	minDiscardedSize = 512
 	// busyRetryDelay exceeds an adapter's write to the sendQueue.
 	busyRetryDelay = 100 * time.Microsecond
 	// uncommittedOutputLimit is far below what a decoy keeps for a successor.
@@ -62,7 +68,11 @@ type commitState struct {
 	// outputSize is what the legs have sent since the latest commit.
 	outputSize int
 
-	isReaderActive, isInFlight, isTimerSet atomic.Bool
+	isReaderActive, isInFlight atomic.Bool
+	// timerDelay is that for which an ACK has set timer, or 0.
+	timerDelay atomic.Int64
+	// wireSize is the socket's at the latest commit.
+	wireSize atomic.Uint64
 	// callbackCount is that of the latest commit's releasePoint.
 	callbackCount atomic.Uint64
 	timer         *hrtimer.Timer
@@ -126,7 +136,7 @@ func (r *relay) initializeCommits() {
 		r.commitIfDueLocked()
 	}
 	k.timer = r.server.scheduler.NewTimer(func() {
-		k.isTimerSet.Store(false)
+		k.timerDelay.Store(0)
 		r.socket.queue.isCommitDue.Store(true)
 		k.commitIfDue()
 	})
@@ -170,10 +180,17 @@ func (r *relay) requestCommit() {
 func (r *relay) scheduleAcknowledgement() (needsCommit bool) {
 	k := &r.commits
 	hasCallbacks, isWithheld := r.socket.queue.hasCallbacksAfter(k.callbackCount.Load())
-	if hasCallbacks && isWithheld && !k.isTimerSet.Swap(true) {
-		k.timer.Reset(time.Now().Add(acknowledgementDelay))
+	if !hasCallbacks || !isWithheld {
+		return isWithheld
 	}
-	return isWithheld
+	delay, committedSize := acknowledgementDelay, k.wireSize.Load()
+	if size := r.socket.wireSize.Load() - committedSize; committedSize > uploadStartSize && size >= minUploadSize && size < uploadBatchSize {
+		delay = uploadAcknowledgementDelay
+	}
+	if previous := k.timerDelay.Load(); (previous == 0 || int64(delay) < previous) && k.timerDelay.CompareAndSwap(previous, int64(delay)) {
+		k.timer.Reset(time.Now().Add(delay))
+	}
+	return true
 }
 
 // needsCheckpointLocked reports whether a commit should have one.
@@ -234,8 +251,9 @@ func (r *relay) buildEmptyCommitLocked() *pendingCommit {
 func (r *relay) beginCommitLocked(next *pendingCommit) {
 	k := &r.commits
 	k.isInFlight.Store(true)
-	k.isTimerSet.Store(false)
 	k.timer.Suspend()
+	k.timerDelay.Store(0)
+	k.wireSize.Store(r.socket.wireSize.Load())
 	if k.callbackCount.Store(next.point.callbackCount); next.point.callbackCount < r.socket.queue.getEnd().callbackCount {
 		r.scheduleAcknowledgement()
 	}

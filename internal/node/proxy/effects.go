@@ -27,6 +27,9 @@ func (e *effects) OpenLeg(id session.LegID, tier protocol.Tier, speculative bool
 		PrefersWholeVM: tier == protocol.Full && e.machine != nil && e.machine.PrefersWholeVM(),
 		Exclude:        exclude,
 	}}
+	if request := &e.legs[id].request; tier == protocol.Cheap && e.replacementDecoy != "" {
+		request.Decoy, request.Exclude, e.replacementDecoy = e.replacementDecoy, nil, ""
+	}
 	(*relay)(e).constrainLegLocked(e.legs[id])
 	go (*relay)(e).openLeg(ctx, e.legs[id])
 }

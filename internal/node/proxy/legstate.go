@@ -27,7 +27,10 @@ const (
 	resumeRetryDelay   = 100 * time.Millisecond
 )
 
-var errLegLost = errors.New("the leg was lost with the session's proxy")
+var (
+	errLegLost     = errors.New("the leg was lost with the session's proxy")
+	errOtherInputs = errors.New("the decoy does not have the checkpoint's inputs")
+)
 
 // withheldInput is an input that waits for a commit.
 type withheldInput struct {
@@ -205,7 +208,7 @@ func (r *relay) resumeLease(saved savedLeg, isNeeded bool) (*pool.Lease, error) 
 		return nil, err
 	}
 	if count, minimum := lease.GetInputCount(), position.inputCount-len(position.retained); count < minimum || count > position.inputCount {
-		return nil, errors.Join(fmt.Errorf("the decoy has received %d inputs, expected %d to %d", count, minimum, position.inputCount), lease.Close())
+		return nil, errors.Join(fmt.Errorf("%w: it has %d, expected %d to %d", errOtherInputs, count, minimum, position.inputCount), lease.Close())
 	}
 	return lease, nil
 }

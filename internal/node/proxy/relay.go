@@ -64,7 +64,9 @@ type relay struct {
 	handoffStartTime time.Time
 	// promotionEpoch is that of the machine's latest promotion, until its record is durable.
 	promotionEpoch uint32
-	splice         spliceState
+	// replacementDecoy gets the next cheap leg after a takeover. It has produced the transcript, which no other may reproduce.
+	replacementDecoy string
+	splice           spliceState
 }
 
 type sentInput struct {
