@@ -36,7 +36,7 @@ const (
 func (m *Machine) IsClosed() bool { return m.closeReason != "" }
 
 // jobTrigger hands off a session that leaves a background job. A delta would lack its directory and environment.
-var jobTrigger = &rules.Trigger{Rule: "background job", HoldTimeout: rules.DefaultHoldTimeout}
+var jobTrigger = &rules.Trigger{Rule: rules.CauseBackgroundJob, HoldTimeout: rules.DefaultHoldTimeout}
 
 // requestClose is beginClose after an attempt to move running jobs to a slot, where later connections see them.
 func (m *Machine) requestClose(reason string) {
@@ -55,6 +55,7 @@ func (m *Machine) beginClose(reason string) {
 		return
 	}
 	m.closeReason, m.closeDeadline, m.changed = reason, m.now, true
+	m.debt.observeClose(m.isAnswered())
 	if m.handoff.phase.isHolding() {
 		m.abortHandoff(reason)
 	}

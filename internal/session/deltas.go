@@ -23,7 +23,7 @@ const (
 )
 
 // quotaTrigger hands off a session before its emulator has to report a full disk.
-var quotaTrigger = &rules.Trigger{Rule: "visit quota", HoldTimeout: rules.DefaultHoldTimeout}
+var quotaTrigger = &rules.Trigger{Rule: rules.CauseVisitQuota, HoldTimeout: rules.DefaultHoldTimeout}
 
 var errNoDeltas = errors.New("a third-party decoy cannot apply the visit's deltas")
 
@@ -87,7 +87,7 @@ func (m *Machine) applyLogEntries() {
 		if entry.PayloadSize > 0 {
 			input.Command = strconv.FormatUint(version, 10)
 		}
-		m.speculation.estimatedReplayTime += deltaReplayTime + time.Duration(len(entry.Operations)+entry.PayloadSize)*replayTimePerByte
+		m.debt.total += deltaReplayTime + time.Duration(len(entry.Operations)+entry.PayloadSize)*replayTimePerByte
 		d.quota.isSent = false
 		m.dispatchStateInput(input)
 	}

@@ -186,7 +186,7 @@ func (m *Machine) inspectOutput(x *exchange, output protocol.Message) {
 	trigger := m.rules.InspectOutput(output)
 	if trigger == nil && isUnsupported && m.handoff.phase.isPending() {
 		// The rules do not escalate for it, but a target is already on its way.
-		trigger = &rules.Trigger{Rule: "unsupported input"}
+		trigger = &rules.Trigger{Rule: rules.CauseUnsupported}
 	}
 	if trigger == nil {
 		return
@@ -196,6 +196,7 @@ func (m *Machine) inspectOutput(x *exchange, output protocol.Message) {
 	if isUnsupported {
 		phase, timeout = phaseHoldingFailure, m.options.UnsupportedTimeout-x.heldDuration
 	}
+	m.debt.observeTrigger()
 	m.beginHold(phase, trigger, x.command, timeout)
 }
 
@@ -247,6 +248,7 @@ func (m *Machine) deliverOutput(x *exchange, output protocol.Message) {
 	m.appendEntry(protocol.Output, output)
 	m.logHiddenWrite(x, output)
 	if !x.isEcho(output) {
+		m.debt.observeReply(output)
 		m.repliedOffset = m.options.Transcript.Size()
 	}
 	if output.Has(protocol.End) {

@@ -12,6 +12,7 @@ import (
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/writer"
+	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/dataplane/rawtcp"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
@@ -35,6 +36,7 @@ type connection struct {
 	plaintext      plaintextTracker
 	handoffEndTime atomic.Pointer[time.Time]
 	visit          visitState
+	ruleSession    rules.Session
 	// arrivalTime is when this proxy accepted or adopted the connection.
 	arrivalTime time.Time
 	isProbing   atomic.Bool
@@ -125,7 +127,7 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 		c.refuseConnection(err)
 		return "refused"
 	}
-	defer c.server.admission.releaseOccupant(c)
+	defer c.releaseAdmission()
 
 	defer c.flushPlaintext()
 	defer c.countDeparture()
@@ -190,6 +192,9 @@ func (c *connection) GetProxyIndex() (index, count int) {
 func (c *connection) Record(details event.Event) {
 	if !c.hasMoved.Load() {
 		c.socket.raiseBarrier(c.socket.log.AppendEvent(details))
+		if command, isCommand := details.(event.Command); isCommand {
+			c.tagCommand(command.Text)
+		}
 	}
 }
 

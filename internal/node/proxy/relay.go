@@ -92,7 +92,7 @@ func buildRelay(c *connection, history *transcript.Transcript) *relay {
 	})
 	r.timer = c.server.scheduler.NewTimer(r.wakeMachine)
 	r.initializeCommits()
-	r.policy = &policy{connection: c, forecast: c.server.forecasts.StartSession(c.binding.Protocol)}
+	r.policy = &policy{connection: c, forecast: c.server.forecasts.StartSession(c.binding.Protocol, getSlotCost(c.binding.Protocol))}
 	history.HandleSpill = r.recycleEntryLocked
 	return r
 }
@@ -223,6 +223,9 @@ func (r *relay) readAttacker() {
 			return
 		}
 		sequence := r.logReadInput(input)
+		if input.Command != "" && !protocol.HasGuessedCommand(input) {
+			r.tagCommand(input.Command)
+		}
 		if r.isDormant.Load() {
 			if err := r.activateSession(); err != nil {
 				r.abort("visit: " + err.Error())

@@ -12,14 +12,17 @@ import (
 
 	"decoysplice/internal/base/hrtimer"
 	"decoysplice/internal/base/netio"
+	"decoysplice/internal/base/processtime"
 	"decoysplice/internal/base/workers"
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/dataplane/gate"
 	"decoysplice/internal/dataplane/splice"
 	"decoysplice/internal/link/witness"
 	"decoysplice/internal/node/proxy/pool"
+	"decoysplice/internal/node/proxy/pressure"
 	"decoysplice/internal/node/proxy/slotarchive"
 	"decoysplice/internal/node/proxy/standby"
 	"decoysplice/internal/persona"
@@ -47,16 +50,17 @@ type server struct {
 	workers workers.Pool
 	moves   moves
 	// copyQueues has one for short transcripts and one for long ones.
-	copyQueues [2]copyQueue
-	standbys   *standby.Node
-	admission  admission
-	intake     intake
-	work       workLimiter
-	forecasts  forecast.Table
-	metrics    metrics
-	startTime  time.Time
-	started    atomic.Bool
-	settings   atomic.Pointer[settings]
+	copyQueues  [2]copyQueue
+	standbys    *standby.Node
+	admission   admission
+	pressure    pressure.Controller
+	work        workLimiter
+	forecasts   forecast.Table
+	ruleLimiter rules.Limiter
+	metrics     metrics
+	startTime   time.Time
+	started     atomic.Bool
+	settings    atomic.Pointer[settings]
 	// isStopping is set once the listener closes. The sessions may take longer to end.
 	isStopping atomic.Bool
 	// spillBudget counts the spill files of all transcripts.
@@ -73,6 +77,6 @@ type server struct {
 func (s *server) serve(ctx context.Context, listener net.Listener) {
 	context.AfterFunc(ctx, func() { s.isStopping.Store(true) })
 	go s.monitorStalls(ctx)
-	s.intake.start(ctx, runtime.NumCPU(), s.admission.countConnections)
+	s.pressure.Start(ctx, runtime.NumCPU(), processtime.ReadCPUTime)
 	netio.ServeConnections(ctx, listener, func(socket net.Conn) { s.serveConnection(ctx, socket.(*net.TCPConn)) })
 }
