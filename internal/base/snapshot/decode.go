@@ -79,7 +79,7 @@ func (d *decoder) decodePart(address unsafe.Pointer, current *part) {
 	case current.Kind == kindString:
 		*(*string)(address) = d.readString()
 	case current.Kind == kindText:
-		requireNoError(getTextCodec(address, current.valueType).UnmarshalText(d.readBytes(d.readUint())))
+		requireNoError(current.pointAt(address).(textCodec).UnmarshalText(d.readBytes(d.readUint())))
 	default:
 		decoded := d.decodeReference(current)
 		if !decoded.Type().AssignableTo(current.valueType) {

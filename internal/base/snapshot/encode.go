@@ -57,7 +57,7 @@ func (e *encoder) encodeValues(first unsafe.Pointer, l *layout, count int) {
 			case current.Kind == kindString:
 				e.appendString(*(*string)(address))
 			case current.Kind == kindText:
-				e.encodeText(getTextCodec(address, current.valueType))
+				e.encodeText(current.pointAt(address).(textCodec))
 			case *(*unsafe.Pointer)(address) == nil: // The first word of each remaining kind shows that.
 				e.output = append(e.output, tagNil)
 			default:
@@ -142,10 +142,19 @@ func (e *encoder) encodeInterface(value reflect.Value, current *part) {
 	default:
 		e.appendUint(tagValue)
 		e.appendString(l.registeredName)
-		copied := reflect.New(l.valueType)
-		copied.Elem().Set(dynamic)
-		e.encodeValues(copied.UnsafePointer(), l, 1)
+		e.encodeDynamic(dynamic, l)
 	}
+}
+
+func (e *encoder) encodeDynamic(dynamic reflect.Value, l *layout) {
+	if dynamic.Kind() == reflect.Pointer && !dynamic.IsNil() {
+		e.output = binary.LittleEndian.AppendUint32(e.output, l.fingerprint)
+		e.encodePointer(reference{dynamic.UnsafePointer(), l.parts[0].element})
+		return
+	}
+	copied := reflect.New(l.valueType)
+	copied.Elem().Set(dynamic)
+	e.encodeValues(copied.UnsafePointer(), l, 1)
 }
 
 func (e *encoder) encodeExternal(target reference) (isExternal bool) {
@@ -171,7 +180,7 @@ func (e *encoder) encodePointer(pointer reference) {
 	e.pointers[pointer] = len(e.pointers)
 	e.appendUint(tagValue)
 	if l := pointer.target; l.isPreparer {
-		requireNoError(reflect.NewAt(l.valueType, pointer.address).Interface().(Preparer).PrepareSnapshot(func() { e.encodeValues(pointer.address, l, 1) }))
+		requireNoError(l.pointAt(pointer.address).(Preparer).PrepareSnapshot(func() { e.encodeValues(pointer.address, l, 1) }))
 	} else {
 		e.encodeValues(pointer.address, l, 1)
 	}

@@ -6,18 +6,17 @@ import (
 	"encoding"
 	"fmt"
 	"hash/fnv"
-	"net/netip"
 	"reflect"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 	"unsafe"
 )
 
 // layout is a type as a flat list of parts, so that most of a value is encoded
 // without reflection.
 type layout struct {
+	typedPointer
 	valueType reflect.Type
 	sliceType reflect.Type
 	size      uintptr
@@ -37,38 +36,32 @@ type part struct {
 	offset      uintptr
 	valueType   reflect.Type
 	isImmutable bool
-	// nilPointer is a nil pointer to valueType.
-	nilPointer any
+	typedPointer
 	// element is the layout of a pointer's target, or of the elements of a slice or map.
 	element, key *layout
 	// lastDynamic is that of the value that an interface had last, which is usually that of the next.
 	lastDynamic *atomic.Pointer[layout]
 }
 
-// getValue is reflect.NewAt without its search for the pointer's type.
-func (p *part) getValue(address unsafe.Pointer) reflect.Value {
-	pointer := p.nilPointer
-	(*[2]unsafe.Pointer)(unsafe.Pointer(&pointer))[1] = address
-	return reflect.ValueOf(pointer).Elem()
+// typedPointer is a nil pointer. It replaces reflect.NewAt, which searches for the pointer's type in each call.
+type typedPointer struct{ pointer any }
+
+func newTypedPointer(targetType reflect.Type) typedPointer {
+	return typedPointer{reflect.Zero(reflect.PointerTo(targetType)).Interface()}
+}
+
+func (p typedPointer) pointAt(address unsafe.Pointer) any {
+	(*[2]unsafe.Pointer)(unsafe.Pointer(&p.pointer))[1] = address
+	return p.pointer
+}
+
+func (p typedPointer) getValue(address unsafe.Pointer) reflect.Value {
+	return reflect.ValueOf(p.pointAt(address)).Elem()
 }
 
 type textCodec interface {
 	encoding.TextAppender
 	encoding.TextUnmarshaler
-}
-
-// getTextCodec avoids reflection for the common types.
-func getTextCodec(address unsafe.Pointer, valueType reflect.Type) textCodec {
-	switch valueType {
-	case reflect.TypeFor[time.Time]():
-		return (*time.Time)(address)
-	case reflect.TypeFor[netip.Addr]():
-		return (*netip.Addr)(address)
-	case reflect.TypeFor[netip.AddrPort]():
-		return (*netip.AddrPort)(address)
-	default:
-		return reflect.NewAt(valueType, address).Interface().(textCodec)
-	}
 }
 
 var (
@@ -102,7 +95,7 @@ func (b layoutBuilder) deriveLayout(valueType reflect.Type) *layout {
 	}
 	pointerType := reflect.PointerTo(valueType)
 	l := &layout{
-		valueType: valueType, sliceType: reflect.SliceOf(valueType), size: valueType.Size(),
+		typedPointer: newTypedPointer(valueType), valueType: valueType, sliceType: reflect.SliceOf(valueType), size: valueType.Size(),
 		isPreparer: pointerType.Implements(reflect.TypeFor[Preparer]()),
 	}
 	b[valueType] = l
@@ -143,7 +136,7 @@ func (b layoutBuilder) addLeaves(l *layout, added part) {
 	if added.isPlain() {
 		added.Size = valueType.Size()
 	}
-	added.nilPointer = reflect.Zero(reflect.PointerTo(valueType)).Interface()
+	added.typedPointer = newTypedPointer(valueType)
 	l.leaves = append(l.leaves, added)
 }
 
