@@ -39,9 +39,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [archives-1](bugs/archives-1.md) | a snapshot interrupts system calls |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
-| [journal-7](bugs/journal-7.md) | a paused proxy's sessions stall for 30 s |  |
 | [journal-8](bugs/journal-8.md) | a hung server is not detected |  |
-| [journal-18](bugs/journal-18.md) | a second silent capture machine prevents a takeover |  |
 | [journal-28](bugs/journal-28.md) | some state passes between visits |  |
 | [journal-32](bugs/journal-32.md) | a substring shows the machine's own name |  |
 | [journal-46](bugs/journal-46.md) | undiagnosed timeouts at peak load |  |
@@ -294,6 +292,8 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [journal-37](bugs/journal-37.md) | a script with an identifier and over 1 MiB of output is not handed off |  |
 | [journal-38](bugs/journal-38.md) | full hosts with different kernels made handoffs fail |  |
 | [journal-9](bugs/journal-9.md) | sessions stall for 30 s when a full host is paused or loses power |  |
+| [journal-7](bugs/journal-7.md) | a paused proxy's sessions stall for 30 s |  |
+| [journal-18](bugs/journal-18.md) | a second silent capture machine prevents a takeover |  |
 | [journal-40](bugs/journal-40.md) | evidence other than input can be lost |  |
 | [journal-41](bugs/journal-41.md) | a SACK block acknowledged bytes that were not logged |  |
 | [journal-42](bugs/journal-42.md) | raising a decoy's `session_limit` ended its sessions |  |

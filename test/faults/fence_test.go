@@ -49,7 +49,7 @@ func TestLostMachineIsTakenOverWhileASwitchIsStopped(t *testing.T) {
 	clients := c.startSilentClients(2)
 	c.routeThroughSwitch(1)
 	requireReplies(t, clients[1:3]) // Only the stopped switch knows the others.
-	c.waitForQuietCheckpoints(len(clients))
+	c.waitForCheckpoints(len(clients))
 	testenv.RequireNoError(t, c.Kill("switch-2"))
 	stopped, _ := c.deployment.FindNode("switch-2")
 	heal := c.dropPackets("proxy-1", "iifname eth0 ip saddr != "+stopped.Address.Addr().String())
@@ -70,8 +70,8 @@ func TestLostMachineIsTakenOverWhileASwitchIsStopped(t *testing.T) {
 	}
 }
 
-// The former owner learns of the takeover before the backup has the leases.
-func TestFormerOwnerLeavesThePrimaryToItsBackup(t *testing.T) {
+// The former owner learns of the takeover before the successor has the leases.
+func TestFormerOwnerLeavesThePrimaryToItsSuccessor(t *testing.T) {
 	t.Parallel()
 	failpoints := labtest.BuildWithFailpoints(t)
 	failpoints.Set("before-lease-takeover")
@@ -102,7 +102,7 @@ func TestProxyThatResumesDuringATakeoverForwardsNoInput(t *testing.T) {
 	failpoints.Clear("after-restore")
 	c.waitForLogLine("proxy-2", takeoverMessage)
 	if c.countLogLines("proxy-2", "taken_count=2 ") == 0 {
-		t.Fatal("a checkpoint was outdated after the other switch had granted its claim")
+		t.Fatal("the takeover has not restored both sessions")
 	}
 	runConcurrently(t, len(clients), func(index int) error { return clients[index].readReply(recipient) })
 	c.requireCommits(clients[1], event.CauseHandoff)
@@ -123,12 +123,6 @@ func TestStoppingFormerOwnerClosesNoMovedSession(t *testing.T) {
 		return c.runScript(owner.Name, "ss --tcp --no-header state established sport = :25") == ""
 	})
 	requireReplies(t, clients)
-}
-
-// waitForQuietCheckpoints is waitForCheckpoints directly after an exchange, when the gauge
-// may still count the earlier checkpoints. Those of further sessions show a later sweep.
-func (c *cluster) waitForQuietCheckpoints(count int) {
-	c.waitForCheckpoints(count + len(c.startOnFirstProxy(1)))
 }
 
 func TestStoppedSwitchPassesNoResetOfAFormerOwner(t *testing.T) {
@@ -159,7 +153,7 @@ func TestMoveOutlastsTheLossOfOneOfTwoSwitches(t *testing.T) {
 // startDelayedMove returns when proxy-2 is about to claim a flow of proxy-1 on switch-1.
 func startDelayedMove(t *testing.T) (*cluster, []*client) {
 	c := startWithFailpoints(t, labtest.BuildWithFailpoints(t), lab.Options{SwitchCount: 2})
-	c.failpoints.SetText("before-claim", "1.5s") // half of the timeout of a move
+	c.failpoints.SetText("before-claim", "1.5s")
 	c.routeThroughSwitch(1)
 	clients := c.startOnFirstProxy(1)
 	c.RunCLI(t, "drain", "proxy-1")
@@ -172,4 +166,10 @@ func (c *cluster) requireMove(clients []*client) {
 	testenv.WaitUntil(c.t, "all sessions have moved", func() bool { return c.readProxyGauge("proxy-1", "sessions_active") == 0 })
 	requireReplies(c.t, clients)
 	c.checkHistories(clients...)
+}
+
+// waitForQuietCheckpoints is waitForCheckpoints directly after an exchange, when the gauge
+// may still count the earlier checkpoints. Those of further sessions show a later sweep.
+func (c *cluster) waitForQuietCheckpoints(count int) {
+	c.waitForCheckpoints(count + len(c.startOnFirstProxy(1)))
 }

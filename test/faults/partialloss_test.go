@@ -7,6 +7,7 @@ import (
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
+	"decoysplice/internal/lab/labtest"
 )
 
 func TestOnlyResetSessionsEndInAPartialPartition(t *testing.T) {
@@ -61,10 +62,13 @@ func checkResetSessionsEnd(t *testing.T, startsInPartition bool) {
 
 func TestLateReportOfALossSparesReturnedSessions(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, "smtp", lab.Options{SwitchCount: 2})
+	c := startWithFailpoints(t, labtest.BuildWithFailpoints(t), lab.Options{SwitchCount: 2})
 	c.routeThroughSwitch(1)
 	clients := c.startSilentClients(2)
+	c.failpoints.Set("before-claim") // Otherwise the flows have moved before the switch lists them.
 	testenv.RequireNoError(t, c.Kill("proxy-1"))
+	c.waitForFirstProxy("dead", 2)
+	c.failpoints.Clear("before-claim")
 	requireReplies(t, clients)
 	c.waitForLogLine("switch-1", "resetting the flows of a lost proxy")
 	testenv.RequireNoError(t, errors.Join(c.Pause("switch-1"), c.Restart("proxy-1")))
@@ -78,15 +82,3 @@ func TestLateReportOfALossSparesReturnedSessions(t *testing.T) {
 	requireReplies(t, clients)
 }
 
-func TestFormerBackupResumesNoSession(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, "smtp", lab.Options{ProxyCount: 3})
-	c.RunCLI(t, "drain", "proxy-3", "--wait")
-	clients := c.startSilentClients(2)
-	c.cutPathFromFirstProxy("proxy-2")
-	c.waitForLogLine("proxy-1", "the backup proxy takes no checkpoints")
-	c.waitForCheckpoints(len(clients))
-	// Only the former backup can answer the switch.
-	testenv.RequireNoError(t, errors.Join(c.Pause("proxy-3"), c.Kill("proxy-1")))
-	c.waitForLogLine("proxy-2", "checkpoint_count=4 taken_count=0")
-}

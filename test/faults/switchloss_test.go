@@ -119,14 +119,15 @@ func TestPartialPartitionLeavesOneOwner(t *testing.T) {
 		t.Fatalf("%d sessions were disconnected, %d are listed as ended and %d have moved, expected none", lostCount, endedCount, movedCount)
 	}
 
-	// The backup can neither ask the owner nor fence it on the switch whose kernel carries the flows.
+	// The owner has released its standby when the other switch reports its loss.
 	c.waitForCheckpoints(len(clients))
 	testenv.RequireNoError(t, c.Kill("switch-2"))
 	c.cutPathFromFirstProxy("proxy-2")
+	requireReplies(t, clients)
 	c.cutPathFromFirstProxy("switch-1")
-	c.waitForLogLine("proxy-2", takeoverMessage)
+	testenv.WaitUntil(t, "the switch has offered the flows again", func() bool { return c.countLogLines("switch-1", "resetting the flows of a lost proxy") == 2 })
 	if movedCount := c.readProxyGauge("proxy-2", "sessions_active"); movedCount > 0 {
-		t.Errorf("%d sessions run on the backup too", movedCount)
+		t.Errorf("%d sessions run on the standby too", movedCount)
 	}
 	keepBusy(t, clients, 0)()
 	c.checkHistories(clients...)

@@ -199,3 +199,18 @@ func FuzzDifference(f *testing.F) {
 		_, _ = applyDifference(nil, base, target) // Malformed input must not panic.
 	})
 }
+
+func TestOwnerDropsASessionWhoseSuccessorDiesBeforeItsStatement(t *testing.T) {
+	w := startCluster(t, 2, 1, 3)
+	owner := w.sessions[0].getOwner()
+	for len(w.sessions[0].owners) == 1 {
+		owner.transferSession()
+		w.runFor(10 * time.Microsecond)
+	}
+	w.killProcess("proxy1")
+	w.runFor(finalTimeout + 200*time.Millisecond)
+	if w.sessions = w.sessions[1:]; !owner.isLost {
+		t.Error("the former owner still waits for the transfer")
+	}
+	w.requireSessions(0, stallLimit)
+}

@@ -64,6 +64,7 @@ type ownerModel struct {
 	// adoptedSize is the size of log that the successor has, or -1.
 	adoptedSize            int
 	closeNumber            uint64
+	lastStandby            *process
 	isTransferring, isLost bool
 	// isIrregular allows commits without state, and without log.
 	isIrregular bool
@@ -84,11 +85,14 @@ func listAttachments(log []byte) (attachments []Attachment) {
 
 func (o *ownerModel) runStep() {
 	w := o.model.world
-	if o.isLost || o.closeNumber > 0 {
+	if o.isLost || o.model.isClosed {
 		return
 	}
+	if c := o.session.channel; c != nil {
+		o.lastStandby = c.effects.(*connectionModel).acks.from
+	}
 	w.runOn(o.process, time.Duration(w.random.Int64N(int64(60*time.Millisecond))), o.runStep)
-	if o.isTransferring || o.session.number > o.session.confirmedNumber+3 {
+	if o.isTransferring || o.closeNumber > 0 || o.session.number > o.session.confirmedNumber+3 {
 		return
 	}
 	o.log = binary.LittleEndian.AppendUint64(o.log, w.random.Uint64())
@@ -135,7 +139,8 @@ func (o *ownerModel) HandleConfirmed(number uint64) {
 }
 
 func (o *ownerModel) HandleLoss() {
-	if o.isLost = true; o.adoptedSize < 0 {
+	// A standby that dies after it has won a ballot cannot say whether it has adopted the session.
+	if o.isLost = true; o.adoptedSize < 0 && !o.lastStandby.isDead {
 		o.model.failTest("%s drops it without a successor", o.process.name)
 	}
 }

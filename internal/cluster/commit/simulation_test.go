@@ -90,7 +90,7 @@ func TestRandomFaults(t *testing.T) {
 			for _, session := range w.sessions {
 				owner := session.getOwner()
 				adoptionCount += len(session.owners) - 1
-				if !owner.process.isDead && !session.isClosed && w.now-session.effectTime > time.Second && !canRestartArbiters && !owner.hasLostStandbyInBallot() {
+				if !owner.process.isDead && !session.isClosed && w.now-session.effectTime > time.Second && !canRestartArbiters && !owner.isLost {
 					t.Errorf("session %s on %s has stalled since %v", session.id, owner.process.name, session.effectTime)
 				}
 			}
@@ -99,19 +99,4 @@ func TestRandomFaults(t *testing.T) {
 	if adoptionCount < int(*seedCount) {
 		t.Errorf("the simulations have %d adoptions, expected at least one each", adoptionCount)
 	}
-}
-
-// hasLostStandbyInBallot reports whether the standby died after it had won a ballot, and
-// before it could state that. The session then had no live owner.
-func (o *ownerModel) hasLostStandbyInBallot() bool {
-	c := o.session.channel
-	if c == nil || !c.effects.(*connectionModel).acks.from.isDead {
-		return false
-	}
-	for _, open := range c.terms {
-		if open.hasQuorum(SideStandby, voterForStandby) {
-			return true
-		}
-	}
-	return o.session.transfer != nil && o.session.transfer.hasQuorum(SideStandby, voterForStandby)
 }

@@ -16,6 +16,8 @@ const (
 	moveLag = 400 * time.Millisecond
 	// Past these limits, a released standby is disconnected.
 	disconnectLag, backlogLimit = 3 * time.Second, 64 << 20
+	// finalTimeout is when an owner drops the sessions that a disconnected standby has won, without its statement.
+	finalTimeout = 2 * time.Second
 	// ballotTimeout is when an owner drops the sessions of a ballot whose result it cannot learn.
 	ballotTimeout = 10 * time.Minute
 )
@@ -49,6 +51,7 @@ type termState struct {
 	state      channelState
 	stateTime  time.Duration
 	connection connectionState
+	closeTime  time.Duration
 	// terms has each one that the standby may consider its latest, and may still win.
 	terms       []term
 	returnDelay time.Duration
@@ -86,7 +89,7 @@ func (c *Channel) Retire() {
 // HandleDisconnect reports the end of the connection.
 func (c *Channel) HandleDisconnect() {
 	if c.connection != connectionClosed {
-		c.connection = connectionClosed
+		c.connection, c.closeTime = connectionClosed, c.sender.now
 		c.effects.Close()
 		c.startRelease()
 	}
@@ -117,9 +120,10 @@ func (c *Channel) runTick() {
 	if len(c.transfers) > 0 && s.now%requestInterval == 0 {
 		c.recallTransfers()
 	}
-	if c.state != channelSynchronous && c.connection != connectionOpen && s.now-c.stateTime >= ballotTimeout {
-		c.HandleDisconnect()
-		c.dropUndecided()
+	if c.connection == connectionClosed && s.now-c.closeTime >= finalTimeout {
+		c.dropUndecided(func(open *ballot) bool {
+			return s.now-c.closeTime >= ballotTimeout || open.hasQuorum(SideStandby, voterForStandby)
+		})
 	}
 	if c.connection == connectionClosed && len(c.sessions) == 0 {
 		s.channels = slices.DeleteFunc(s.channels, func(other *Channel) bool { return other == c })
@@ -215,21 +219,27 @@ func (c *Channel) handleTakeover(batch uint64) {
 	c.confirmEntries(math.MaxUint64)
 }
 
-// dropUndecided drops each session that the standby may have adopted.
-func (c *Channel) dropUndecided() {
+// dropUndecided drops each session that the standby may have adopted in a ballot for which isLost is true.
+func (c *Channel) dropUndecided(isLost func(*ballot) bool) {
+	isTermLost := slices.ContainsFunc(c.terms, func(open term) bool { return isLost(open.ballot) })
+	if !isTermLost && len(c.transfers) == 0 {
+		return
+	}
 	for _, entry := range c.unconfirmed {
-		if entry.isAdoptable && entry.session.phase != sessionEnded {
+		if isTermLost && entry.isAdoptable && entry.session.phase != sessionEnded {
 			entry.session.handleLoss()
 		}
 	}
 	for _, session := range slices.Clone(c.sessions) {
-		if session.transfer != nil || session.isAdoptable && len(c.terms) > 0 {
+		if isTermLost && session.isAdoptable || session.transfer != nil && isLost(session.transfer.ballot) {
 			session.handleLoss()
 		}
 	}
-	c.terms = nil
-	c.setState(channelAsynchronous)
-	c.confirmEntries(math.MaxUint64)
+	if isTermLost {
+		c.terms = nil
+		c.setState(channelAsynchronous)
+		c.confirmEntries(math.MaxUint64)
+	}
 }
 
 // unassignSessions requires channelAsynchronous. Sender.Tick selects their next channels.

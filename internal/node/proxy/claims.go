@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/rpc"
@@ -40,6 +41,7 @@ type claimQueue struct {
 // routeFlow has the switches send an adopted flow here. A claim decides nothing about
 // ownership, so the session continues without an answer too.
 func (s *server) routeFlow(claim steer.Claim) {
+	failpoint.Reach("before-claim", claim.Epoch)
 	queue := &s.moves.claims
 	claim.CreatesEntry = len(s.settings.Load().deployment.Switches) == 1
 	queue.mutex.Lock()

@@ -109,10 +109,9 @@ func (s *server) abortFlows(_ context.Context, caller string, loss steer.Loss) (
 	isReset, lossTime := steer.NewFlowSet(loss.Flows), time.Now().Add(-loss.Age)
 	for key := range s.connections.Range {
 		switch c := key.(*connection); {
-		case c.arrivalTime.After(lossTime): // The report is about an earlier connection with its tuple.
 		case s.isOnOtherSwitch(c.getFlow(), caller): // The flow may have moved to caller, which reset it.
 			go c.probeClient()
-		case isReset[c.getFlow()]:
+		case isReset[c.getFlow()] && !c.arrivalTime.After(lossTime): // A later connection only has the same tuple.
 			go c.abortSession(errProxyLost)
 		}
 	}

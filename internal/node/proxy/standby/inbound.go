@@ -33,6 +33,8 @@ type inbound struct {
 	receiver *commit.Receiver
 	isAckDue bool
 	ack      []byte
+	// takenCount and failedCount count the adoptions of a takeover.
+	takenCount, failedCount int
 }
 
 // ServePeer makes this proxy a standby of the owner at the other end of conn, and closes that.
@@ -97,6 +99,18 @@ func (in *inbound) Ask(arbiterName string, request commit.Message) {
 	in.node.arbiters.Ask(arbiterName, request, func(arbiterName string, reply commit.Message) {
 		in.callReceiver(func() { in.receiver.HandleReply(arbiterName, reply) })
 	})
+}
+
+// countTakeover requires the mutex.
+func (in *inbound) countTakeover(isRestored bool) {
+	if isRestored {
+		in.takenCount++
+	} else {
+		in.failedCount++
+	}
+	if !in.receiver.IsTakingOver() {
+		slog.Warn("took over the sessions of a lost proxy", "proxy", in.ownerName, "taken_count", in.takenCount, "failed_count", in.failedCount)
+	}
 }
 
 func (in *inbound) Wake() { in.isAckDue = true }

@@ -60,9 +60,14 @@ func (r *replica) Cancel() {
 
 func (r *replica) Adopt(adoption commit.Adoption, finish func()) {
 	node := r.inbound.node
+	isTakeover := !adoption.IsTransfer
 	go func() {
-		defer r.inbound.callReceiver(finish)
 		var restored Restored
+		defer r.inbound.callReceiver(func() {
+			if finish(); isTakeover {
+				r.inbound.countTakeover(restored != nil)
+			}
+		})
 		if r.prepared != nil {
 			restored = <-r.prepared
 		}
