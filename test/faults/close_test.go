@@ -61,7 +61,7 @@ func TestCloseWaitsForTheStandbyAndNotForTheLog(t *testing.T) {
 	requireFINs(t, clients)
 }
 
-// stopFirstProxyWithoutLog returns when switch-1 has handled the exit of proxy-1.
+// stopFirstProxyWithoutLog returns when proxy-1 has exited.
 func (c *cluster) stopFirstProxyWithoutLog() {
 	for _, node := range c.deployment.Captures {
 		c.cutPathFromFirstProxy(node.Name)
@@ -69,7 +69,6 @@ func (c *cluster) stopFirstProxyWithoutLog() {
 	owner := c.nodes[slices.IndexFunc(c.nodes, func(node lab.Node) bool { return node.Name == "proxy-1" })]
 	testenv.RequireNoError(c.t, syscall.Kill(owner.PID, syscall.SIGTERM))
 	c.waitForExit(owner.Name)
-	c.waitForLogLine("switch-1", `resetting the flows of a lost proxy" node=switch-1 proxy=proxy-1`)
 }
 
 func TestStoppingProxyGivesItsSessionsAway(t *testing.T) {
@@ -92,6 +91,7 @@ func TestStoppingProxyClosesTheSessionsThatItsStandbyRefuses(t *testing.T) {
 	clients := c.startSilentClients(1)
 	c.RunCLI(t, "drain", "proxy-2", "--wait")
 	c.stopFirstProxyWithoutLog()
+	c.waitForLogLine("switch-1", `resetting the flows of a lost proxy" node=switch-1 proxy=proxy-1`)
 	requireFINs(t, clients)
 	if count := c.readProxyGauge("proxy-2", "sessions_active"); count > 0 {
 		t.Fatalf("proxy-2 has resumed %d closed sessions", count)

@@ -134,12 +134,12 @@ func (d *decoder) convertField(address unsafe.Pointer, target *part, written Fie
 		if written.Kind == kindInt {
 			number = uint64(int64(number<<shift) >> shift)
 		}
-		changesSign := written.Kind != target.Kind && int64(number) < 0
-		if target.Kind == kindInt && !changesSign && !value.OverflowInt(int64(number)) {
+		switch changesSign := written.Kind != target.Kind && int64(number) < 0; {
+		case target.Kind == kindInt && !changesSign && !value.OverflowInt(int64(number)):
 			value.SetInt(int64(number))
-		} else if target.Kind == kindUint && !changesSign && !value.OverflowUint(number) {
+		case target.Kind == kindUint && !changesSign && !value.OverflowUint(number):
 			value.SetUint(number)
-		} else {
+		default:
 			failf("the value %#x of field %s does not fit in type %s", number, target.Path, target.valueType)
 		}
 	default:

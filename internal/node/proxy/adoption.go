@@ -77,13 +77,28 @@ func (p *replica) Restore(adoption standby.Adoption) (standby.Restored, error) {
 	if err = s.admission.admitOccupant(c, c.settings.deployment.Sessions, !isDrain); err == nil {
 		err = codec.Decode(a.state.conversation, &a.conversation)
 	}
+	if err == nil {
+		a.installConversation()
+	}
+	if err == nil && isDrain {
+		err = a.checkDecoys()
+	}
 	if err != nil {
 		a.Discard()
 		return nil, err
 	}
-	a.installConversation()
 	failpoint.Reach("after-restore")
 	return a, nil
+}
+
+// checkDecoys leaves a session with an owner that may reach its primary, while this proxy does not.
+func (a *restoredSession) checkDecoys() error {
+	for _, saved := range a.conversation.legs {
+		if p := saved.position; p != nil && p.isIrreplaceable && a.server.decoys.IsSilent(p.token.Decoy) {
+			return fmt.Errorf("%s does not reach the decoy %s", a.server.node.Name, p.token.Decoy)
+		}
+	}
+	return nil
 }
 
 func (a *restoredSession) installConversation() {
@@ -152,9 +167,9 @@ func (a *restoredSession) GetFlow() steer.Flow { return a.getFlow() }
 func (a *restoredSession) Discard() {
 	a.hasMoved.Store(true)
 	a.socket.abandon()
-	_ = a.socket.closeAtOnce() // It sends nothing.
-	if attacker := a.conversation.attacker; attacker != nil && a.attacker != nil {
-		attacker.Close()
+	a.socket.closeAtOnce()
+	if a.attacker != nil {
+		a.attacker.Close()
 	}
 	a.server.admission.releaseOccupant(a.connection)
 	a.transcript.HandleSpill = nil

@@ -204,17 +204,18 @@ func (c *capturedConn) Close() error {
 		defer time.AfterFunc(finalWriteTimeout, c.queue.close).Stop()
 		_ = c.queue.waitUntilWritten() // The connection closes in either case.
 	}
-	return c.closeAtOnce()
+	c.closeAtOnce()
+	return nil
 }
 
 // closeAtOnce discards the queued bytes. The close is silent unless no standby can continue the connection.
-func (c *capturedConn) closeAtOnce() error {
+func (c *capturedConn) closeAtOnce() {
 	c.queue.close()
 	if r := c.committer.Load(); r != nil && !r.waitForEndOfReplication() {
 		c.abandon()
 	}
 	c.cancel(nil)
-	return c.Conn.Close()
+	c.Conn.Close()
 }
 
 // abandon precedes the close of a connection that may continue on another proxy.

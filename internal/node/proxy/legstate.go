@@ -110,6 +110,7 @@ func (r *relay) isSavedLocked(id session.LegID) bool {
 
 func (r *relay) listCommittedLegsLocked(next *pendingCommit) {
 	for _, l := range r.legs {
+		l.discardReadInputs()
 		if l.isCommitted = r.isResumableLocked(l); l.isCommitted || len(l.withheld) > 0 {
 			next.legs = append(next.legs, committedLeg{leg: l, lease: l.lease, inputCount: l.inputCount, outputCount: l.outputCount})
 			next.needsStep = next.needsStep || len(l.withheld) > 0

@@ -146,10 +146,6 @@ func (c *connection) handleStop() {
 // not have reached the agents yet, so the decoys wait for it for one grace period.
 func (c *connection) dropSession() {
 	c.keepsLeases.Store(true)
-	c.abandonSession()
-}
-
-func (c *connection) abandonSession() {
 	c.hasMoved.Store(true)
 	c.socket.abandon()
 	if r := c.socket.committer.Load(); r != nil {
