@@ -1,5 +1,7 @@
 # Sessions that survive their proxy
 
+Superseded by [the takeover of busy sessions](busy-takeover.md).
+
 ## Problem
 
 A dead proxy reset about 2,000 attackers in the same second, and a drain waited for the last idle one. A session's state is

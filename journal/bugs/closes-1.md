@@ -7,4 +7,4 @@ State: fixed
 - **Cause:** the signal ended `replicateSessions`, so no sweep removed the checkpoints of the closed sessions.
 - **Fix:** replication continues during the stop. With several switches it still ends, because such a close is silent there and the backup continues the session.
 - **Cost:** none was measured.
-- **Tests:** `TestStoppingProxyWithoutTheLogRemovesItsCheckpoints` fails without the fix. `TestStoppingProxyKeepsTheCheckpointsOfSilencedSessions` covers two switches. The first case leaves 0 of 16 sessions open.
+- **Tests:** `TestStoppingProxyClosesTheSessionsThatItsStandbyRefuses` fails without the fix. `TestStoppingProxyGivesItsSessionsAway` covers two switches. The first case leaves 0 of 16 sessions open.

@@ -12,5 +12,5 @@ State: fixed
 - **Cost.** The close of a session that is unchanged since its checkpoint waits for one sync. If no record becomes durable,
   it proceeds after 1 s. The sweep has by then told the backup to drop the checkpoint, so a closed session can be resumed only if
   its proxy reached the client, but neither the log nor its backup, and was then lost.
-- **Tests.** `TestClosedSessionIsNotResumed` and `TestCloseWaitsForTheLogUntilItsTimeout` in `test/faults` fail without the fix.
+- **Tests.** `TestClosedSessionIsNotResumed` and `TestCloseWaitsForTheStandbyAndNotForTheLog` in `test/faults` fail without the fix.
   The tester's script now leaves 0 of 16 sessions open.

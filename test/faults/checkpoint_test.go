@@ -6,7 +6,6 @@ import (
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
-	"decoysplice/internal/lab/labtest"
 )
 
 func TestTakenOverSessionSurvivesItsFullMachine(t *testing.T) {
@@ -22,9 +21,7 @@ func TestTakenOverSessionSurvivesItsFullMachine(t *testing.T) {
 
 func TestLargeCheckpointsDoNotStopTheOthers(t *testing.T) {
 	t.Parallel()
-	failpoints := labtest.BuildWithFailpoints(t)
-	failpoints.Override("max-stream-message-size", 4<<20)
-	c := startWithFailpoints(t, failpoints, lab.Options{})
+	c := startCluster(t, "smtp", lab.Options{})
 	clients := c.startSilentClients(8)
 	mail := exchange{strings.Repeat(strings.Repeat("a", 78)+"\r\n", 10000) + ".", ""}
 	for _, large := range clients[:8] {

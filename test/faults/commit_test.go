@@ -104,6 +104,9 @@ func TestSuccessorRetransmitsTheOutputOfItsCheckpoint(t *testing.T) {
 		}
 		return errors.Join(err, clients[index].runExchanges(reset, sender, recipient))
 	})
+	if sockets := c.runScript("proxy-2", "ss --tcp --info --numeric src 100.64.0.0/16"); strings.Count(sockets, " mss:1448 ") != len(clients) {
+		t.Errorf("expected %d restored sockets with the segment size of an MTU of 1500:\n%s", len(clients), sockets)
+	}
 	c.checkHistories(clients...)
 }
 

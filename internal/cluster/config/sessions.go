@@ -34,8 +34,8 @@ type Sessions struct {
 	// that wait for it are replayed elsewhere. It takes effect when a proxy starts.
 	FailoverTimeout time.Duration `yaml:"failover_timeout,omitempty"`
 	// DisableTakeover stops the commits from which a proxy continues a lost
-	// one's sessions. It saves a few percent of a proxy's CPU time, and all of those
-	// sessions are reset instead. Set it only to measure that; see journal/takeover.md.
+	// one's sessions. It saves about a sixth of a proxy's CPU time, and all of those
+	// sessions are reset instead. Set it only to measure that; see journal/busy-takeover.md.
 	DisableTakeover bool `yaml:"disable_takeover,omitempty"`
 	// AckGate takes effect when a proxy starts.
 	AckGate GateMode `yaml:"ack_gate,omitempty"`
