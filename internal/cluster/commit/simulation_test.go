@@ -86,7 +86,7 @@ func TestRandomFaults(t *testing.T) {
 				w.runFor(time.Duration(w.random.Int64N(int64(80 * time.Millisecond))))
 			}
 			w.maxLatency = time.Millisecond
-			w.runFor(5 * time.Second)
+			w.runFor(finalTimeout + 3*time.Second)
 			for _, session := range w.sessions {
 				owner := session.getOwner()
 				adoptionCount += len(session.owners) - 1

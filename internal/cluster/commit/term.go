@@ -17,7 +17,7 @@ const (
 	// Past these limits, a released standby is disconnected.
 	disconnectLag, backlogLimit = 3 * time.Second, 64 << 20
 	// finalTimeout is when an owner drops the sessions that a disconnected standby has won, without its statement.
-	finalTimeout = 2 * time.Second
+	finalTimeout = 5 * time.Second
 	// ballotTimeout is when an owner drops the sessions of a ballot whose result it cannot learn.
 	ballotTimeout = 10 * time.Minute
 )
