@@ -89,6 +89,9 @@ func (c *Channel) getLag() time.Duration {
 	return c.sender.now - c.batches[0].startTime
 }
 
+// GetBatchSize returns the size of the next batch so far.
+func (c *Channel) GetBatchSize() int { return len(c.buffer) }
+
 // TakeBatch returns the next batch, which is empty if there is nothing to send.
 // The channel takes the memory of spare in exchange.
 func (c *Channel) TakeBatch(spare []byte) (batch []byte) {

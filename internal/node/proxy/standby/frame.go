@@ -43,17 +43,22 @@ func (c *frameConn) readFrame() ([]byte, error) {
 }
 
 func (c *frameConn) writeFrame(body []byte) error {
+	netio.Cork(c.Conn)
+	if err := c.bufferFrame(body); err != nil {
+		return err
+	}
+	return netio.Uncork(c.Conn)
+}
+
+// bufferFrame follows a netio.Cork.
+func (c *frameConn) bufferFrame(body []byte) error {
 	head := body[:min(len(body), smallFrameSize)]
 	c.writeBuffer = append(binary.LittleEndian.AppendUint32(c.writeBuffer[:0], uint32(len(body))), head...)
-	netio.Cork(c.Conn)
 	_, err := c.Write(c.writeBuffer)
 	if err == nil && len(head) < len(body) {
 		_, err = c.Write(body[len(head):])
 	}
-	if err != nil {
-		return err
-	}
-	return netio.Uncork(c.Conn)
+	return err
 }
 
 // closeSocket does not wait to send a TLS alert.

@@ -32,6 +32,9 @@ type Node struct {
 	links    map[Peer]*peerLink
 	// callbacks run at the next unlockAndNotify.
 	callbacks []func()
+	// isCommitting is set in Session.Commit, whose caller sends the batch of dueOutbound itself.
+	isCommitting bool
+	dueOutbound  *outbound
 }
 
 // NewNode returns a node without peers, which runs until ctx ends.
@@ -82,6 +85,29 @@ func (n *Node) unlockAndNotify() {
 	n.mutex.Unlock()
 	for _, callback := range callbacks {
 		callback()
+	}
+}
+
+// unlockAndSend ends a commit. It sends a small batch without waiting, which saves the wakeup of a goroutine.
+func (n *Node) unlockAndSend() {
+	o := n.dueOutbound
+	if n.isCommitting, n.dueOutbound = false, nil; o == nil {
+		n.mutex.Unlock()
+		return
+	}
+	if o.channel.GetBatchSize() > inlineBatchSize || !o.writeMutex.TryLock() {
+		n.mutex.Unlock()
+		o.wakeWriter()
+		return
+	}
+	defer o.writeMutex.Unlock()
+	isIdle := len(o.unsent) == 0
+	if isIdle {
+		o.takeBatchLocked()
+	}
+	n.mutex.Unlock()
+	if !isIdle || !o.trySendBatch() {
+		o.wakeWriter()
 	}
 }
 

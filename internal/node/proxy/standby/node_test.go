@@ -92,31 +92,41 @@ type testPair struct {
 	isOwnerCut atomic.Bool
 }
 
+// startNodes returns the owner, whose session has the epoch 3.
+func (p *testPair) startNodes(ctx context.Context, disablesTakeover bool, connectPeers func(context.Context) (client, server net.Conn)) *Node {
+	server := arbiter.NewServer()
+	dialArbiter := func(isCut *atomic.Bool) arbiter.DialFunc {
+		return func(context.Context, string) (net.Conn, error) {
+			client, accepted := connectPair(ctx, isCut)
+			go func() { _ = server.Serve(accepted) }() // It ends with the connection.
+			return client, nil
+		}
+	}
+	standby := NewNode(ctx, Options{
+		NewReplica: func(string) Replica { return &p.testSession }, CanAdopt: func() bool { return true },
+		RouteFlow: func(steer.Claim) { time.Sleep(100 * time.Millisecond); p.addEvent("route") }, DialArbiter: dialArbiter(new(atomic.Bool)),
+	})
+	owner := NewNode(ctx, Options{
+		Hello: []byte("schema"), GetMark: func() uint64 { return 0 }, DialArbiter: dialArbiter(&p.isOwnerCut),
+		DialPeer: func(context.Context, netip.AddrPort) (net.Conn, error) {
+			client, accepted := connectPeers(ctx)
+			go standby.ServePeer("owner", accepted)
+			return client, nil
+		},
+	})
+	owner.Configure(Settings{
+		Peers: []Peer{{Name: "standby"}}, Arbiters: []commit.Candidate{{Name: "switch", IsSwitch: true}},
+		Timeouts: commit.Timeouts{Release: 150 * time.Millisecond, Takeover: 400 * time.Millisecond}, DisableTakeover: disablesTakeover,
+	})
+	p.log, p.session = []byte("transcript"), owner.Open("id", 3, &p.testSession)
+	return owner
+}
+
 func runWithPair(t *testing.T, disablesTakeover bool, test func(*testPair)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		p, server := &testPair{t: t}, arbiter.NewServer()
-		dialArbiter := func(isCut *atomic.Bool) arbiter.DialFunc {
-			return func(context.Context, string) (net.Conn, error) {
-				client, accepted := connectPair(ctx, isCut)
-				go func() { _ = server.Serve(accepted) }() // It ends with the connection.
-				return client, nil
-			}
-		}
-		standby := NewNode(ctx, Options{
-			NewReplica: func(string) Replica { return &p.testSession }, CanAdopt: func() bool { return true },
-			RouteFlow: func(steer.Claim) { time.Sleep(100 * time.Millisecond); p.addEvent("route") }, DialArbiter: dialArbiter(new(atomic.Bool)),
-		})
-		owner := NewNode(ctx, Options{GetMark: func() uint64 { return 0 }, Hello: []byte("schema"), DialArbiter: dialArbiter(&p.isOwnerCut), DialPeer: func(context.Context, netip.AddrPort) (net.Conn, error) {
-			client, accepted := connectPair(ctx, &p.isOwnerCut)
-			go standby.ServePeer("owner", accepted)
-			return client, nil
-		}})
-		owner.Configure(Settings{
-			Peers: []Peer{{Name: "standby"}}, Arbiters: []commit.Candidate{{Name: "switch", IsSwitch: true}},
-			Timeouts: commit.Timeouts{Release: 150 * time.Millisecond, Takeover: 400 * time.Millisecond}, DisableTakeover: disablesTakeover,
-		})
-		p.log, p.session = []byte("transcript"), owner.Open("id", 3, &p.testSession)
+		p := &testPair{t: t}
+		p.startNodes(ctx, disablesTakeover, func(ctx context.Context) (client, server net.Conn) { return connectPair(ctx, &p.isOwnerCut) })
 		test(p)
 		cancel()
 		time.Sleep(time.Second)

@@ -5,8 +5,10 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
+	"decoysplice/internal/base/netio"
 	"decoysplice/internal/cluster/commit"
 )
 
@@ -15,8 +17,10 @@ const (
 	standbyCount = 3
 	// replacementDelay is how long a standby is unusable before the next peer takes its place.
 	replacementDelay = time.Second
-	redialInterval   = 200 * time.Millisecond
-	dialTimeout      = 2 * time.Second
+	// inlineBatchSize is the largest batch that the caller of Session.Commit sends.
+	inlineBatchSize = smallFrameSize
+	redialInterval  = 200 * time.Millisecond
+	dialTimeout     = 2 * time.Second
 )
 
 // peerLink is a peer that is, or should be, one of the standbys.
@@ -63,6 +67,7 @@ func (n *Node) runLink(peer Peer, link *peerLink) {
 	cancel()
 	if err == nil {
 		o := &outbound{node: n, conn: frameConn{Conn: conn}, wakeups: make(chan struct{}, 1), closed: make(chan struct{})}
+		o.writeMutex.Lock() // writeBatches unlocks it after the hello.
 		n.mutex.Lock()
 		o.channel = n.sender.AddChannel(o)
 		if link.channel = o.channel; n.links[peer] != link {
@@ -83,9 +88,21 @@ type outbound struct {
 	conn            frameConn
 	channel         *commit.Channel
 	wakeups, closed chan struct{}
+	// writeMutex is held from taking a batch until its write. It is taken before the node's, or without waiting.
+	writeMutex sync.Mutex
+	// unsent is a batch that was taken and is not written yet.
+	unsent []byte
 }
 
 func (o *outbound) Wake() {
+	if o.node.isCommitting {
+		o.node.dueOutbound = o
+	} else {
+		o.wakeWriter()
+	}
+}
+
+func (o *outbound) wakeWriter() {
 	select {
 	case o.wakeups <- struct{}{}:
 	default:
@@ -104,20 +121,52 @@ func (o *outbound) writeBatches() {
 		o.conn.closeSocket()
 	}()
 	defer o.conn.closeSocket()
-	var batch []byte
-	for err := o.conn.writeFrame(o.node.options.Hello); err == nil; {
+	err := o.conn.writeFrame(o.node.options.Hello)
+	for o.writeMutex.Unlock(); err == nil; {
 		select {
 		case <-o.closed:
 			return
 		case <-o.wakeups:
-		}
-		o.node.mutex.Lock()
-		batch = o.channel.TakeBatch(recycleBuffer(batch))
-		if o.node.unlockAndNotify(); len(batch) > 0 {
-			batch = binary.LittleEndian.AppendUint64(batch, o.node.options.GetMark())
-			err = o.conn.writeFrame(batch)
+			err = o.sendBatches()
 		}
 	}
+}
+
+func (o *outbound) takeBatchLocked() {
+	if o.unsent = o.channel.TakeBatch(recycleBuffer(o.unsent)); len(o.unsent) > 0 {
+		o.unsent = binary.LittleEndian.AppendUint64(o.unsent, o.node.options.GetMark())
+	}
+}
+
+// sendBatches sends what trySendBatch has left, and then the next batch.
+func (o *outbound) sendBatches() error {
+	o.writeMutex.Lock()
+	defer o.writeMutex.Unlock()
+	if err := o.sendBatch(); err != nil {
+		return err
+	}
+	o.node.mutex.Lock()
+	o.takeBatchLocked()
+	o.node.mutex.Unlock()
+	return o.sendBatch()
+}
+
+func (o *outbound) sendBatch() error {
+	batch := o.unsent
+	if o.unsent = o.unsent[:0]; len(batch) == 0 {
+		return netio.Uncork(o.conn.Conn)
+	}
+	return o.conn.writeFrame(batch)
+}
+
+// trySendBatch reports whether it has sent all of unsent.
+func (o *outbound) trySendBatch() bool {
+	if len(o.unsent) == 0 || !netio.TryCork(o.conn.Conn, len(o.unsent)) {
+		return false
+	}
+	err := o.conn.bufferFrame(o.unsent)
+	o.unsent = o.unsent[:0]
+	return err == nil && netio.TryUncork(o.conn.Conn)
 }
 
 func (o *outbound) readAcks() error {

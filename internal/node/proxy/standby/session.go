@@ -44,7 +44,8 @@ func (s *Session) NeedsState() bool { return s.node.needsState.Load() || s.isTra
 // Commit copies the state and the log, and returns the commit's number, which starts at 1. It does not call back.
 func (s *Session) Commit(next Commit) uint64 {
 	s.node.mutex.Lock()
-	defer s.node.mutex.Unlock()
+	defer s.node.unlockAndSend()
+	s.node.isCommitting = true
 	return s.session.Commit(next)
 }
 
