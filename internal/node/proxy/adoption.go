@@ -179,6 +179,10 @@ func (a *restoredSession) Discard() {
 // Start returns once a switch that asks would find the session here.
 func (a *restoredSession) Start() {
 	failpoint.Reach("after-claim", a.owner.epoch)
+	if a.adoption.Cause == standby.CauseDrain && a.state.switchAddress.IsValid() {
+		// Every switch with an entry has granted the claim, and the former owner knows which one carries the flow now.
+		_ = steer.SetSwitch(a.getFlow(), a.state.switchAddress) // Without an entry, the socket's own switch applies.
+	}
 	a.server.moves.adoptions.Increment(string(a.adoption.Cause))
 	tracked := make(chan struct{})
 	a.server.moves.sessions.Go(func() { a.runSession(sync.OnceFunc(func() { close(tracked) })) })
