@@ -17,6 +17,7 @@ const (
 // defects each break one promise. code runs directly after anchor, which file contains once.
 var defects = []struct{ name, file, anchor, code string }{
 	{"reply before logging", "internal/node/proxy/captured.go", "waitForBarrier() error {", "return c.ctx.Err()"},
+	{"reply before logging", "internal/node/proxy/captured.go", "releaseWhenDurable(sequence uint64, point releasePoint) {", "sequence = 0"},
 	{"skip verification", "internal/session/replay.go", "l.compareMessages(c, c.expected.getFirstReply(), actual)", "divergence = nil"},
 	{"change an exit status", effectsFile, deliverAnchor, `if string(output.Data) == "0" && !output.Has(protocol.Stream) { output.Data = []byte("1") }`},
 	// On a slow host, only mail sessions escalate in time.
