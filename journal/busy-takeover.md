@@ -69,7 +69,15 @@ and [a bias of 0.3 ms](pacing.md) has told the tiers apart. Adding the sync to t
 
 ## Cost
 
-COST
+Shares of the proxies' CPU profile under `peak.yaml --pacing=false`, with two proxies, on 8 cores of a busy VM, from single runs. The goal is 15%.
+
+| Build | Scale | Checkpoints | All, with the standby's side |
+|---|---|---|---|
+| First | 0.1 | 12.5% | 23% |
+| Without followers, constants and paced inputs | 0.05 | 7.8% | 19% |
+
+A proxy made about 10,000 commits for 5,900 inputs. A quarter of them only acknowledged a piece of an upload, so a slow upload's ACK now waits 16 ms instead of 2.
+A state had 4 kB, of which followers were a third. Half of the rest of the cost is system calls and wakeups, which batching shares only at higher rates.
 
 ## What went wrong
 
