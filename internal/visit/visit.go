@@ -18,7 +18,8 @@
 // The token keeps connections from competing for that register. An emulator runs a command
 // only with the token, after it has applied the log. When another connection asks for the
 // token, the holder hands off to a new slot, to which all others then attach. If it cannot,
-// the visit is split: its connections stay on emulators, and pass the token between commands.
+// the visit is split: its connections stay on emulators, and pass the token between commands,
+// until a JointReplay moves them to one slot.
 package visit
 
 import (
@@ -88,7 +89,8 @@ type State struct {
 	// IsSplit is set once a connection has stayed on the cheap tier without the token, until Member.EndSplit.
 	IsSplit bool `json:"split,omitempty"`
 	// Anchor is the connection of a split visit that no replay can move to another's slot, or severalWriters.
-	Anchor string `json:"anchor,omitempty"`
+	Anchor      string      `json:"anchor,omitempty"`
+	JointReplay JointReplay `json:"joint_replay,omitzero"`
 	// Writer is the session that may have written in a slot since Archive, or severalWriters.
 	Writer string `json:"writer,omitempty"`
 	Pin    Pin    `json:"pin,omitzero"`
