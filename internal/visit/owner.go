@@ -1,12 +1,14 @@
 package visit
 
 import (
-	"encoding/json"
 	"slices"
 	"time"
 
+	jsonv1 "github.com/go-json-experiment/json/v1"
+
 	"decoysplice/internal/base/backoff"
 	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/base/stack"
 	"decoysplice/internal/protocol"
 )
 
@@ -72,6 +74,7 @@ func (o *ownerLink) setIntent(next intent) {
 
 // maintainMembership joins again after each failure, until the member leaves.
 func (o *ownerLink) maintainMembership() {
+	stack.Grow()
 	m := o.member
 	defer o.silenceTimer.Stop()
 	retry := backoff.Backoff{Minimum: 250 * time.Millisecond, Maximum: time.Second}
@@ -98,7 +101,7 @@ func (o *ownerLink) readViews(conn protocol.Conn) {
 		message, err := conn.Read()
 		var next view
 		if err == nil {
-			err = json.Unmarshal(message.Data, &next)
+			err = jsonv1.Unmarshal(message.Data, &next)
 		}
 		if err != nil {
 			return
@@ -157,6 +160,7 @@ func (o *ownerLink) startWriterLocked() {
 }
 
 func (o *ownerLink) writeRequests() {
+	stack.Grow()
 	m := o.member
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
