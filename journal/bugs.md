@@ -50,7 +50,6 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [journal-63](bugs/journal-63.md) | `stat` shows a replay's change and birth times |  |
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
 | [overload-1](bugs/overload-1.md) | an admitted upload hangs on an overloaded machine |  |
-| [public-4](bugs/public-4.md) | the sinkhole refuses all but three ports |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
 | [spec-19](bugs/spec-19.md) | the overlay cannot rename a directory of the image |  |
 
@@ -388,6 +387,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [protocols-12](bugs/protocols-12.md) | the SMTP emulator judged some messages differently from Postfix |  |
 | [public-3](bugs/public-3.md) | `cowrie.session.file_download` lacks `url` |  |
 | [public-1](bugs/public-1.md) | a write to /sys shows a read-only mount |  |
+| [public-4](bugs/public-4.md) | the sinkhole refused all but three ports |  |
 | [public-2](bugs/public-2.md) | a default lab shows its host's kernel |  |
 | [public-5](bugs/public-5.md) | a generic reply has the decoy's link address |  |
 | [public-6](bugs/public-6.md) | eth0 has carried no packet |  |

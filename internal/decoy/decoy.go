@@ -19,6 +19,21 @@ type Emulator interface {
 	Open(binding protocol.Binding) (protocol.Conn, error)
 }
 
+// Sinkhole receives the connections that an emulator's session forwards.
+type Sinkhole struct {
+	// Directory holds the bodies of HTTP responses.
+	Directory string
+	// Report is optional. It gets the fields of an event.Egress, concurrently, and must not block.
+	Report func(protocolName, destination, detail string)
+	// ObserveInput is optional. It gets each input before the requests that it causes.
+	ObserveInput func(protocol.Message)
+}
+
+// ForwardingEmulator is an Emulator whose sessions answer forwarded connections. Open uses the zero Sinkhole.
+type ForwardingEmulator interface {
+	OpenWithSinkhole(binding protocol.Binding, sinkhole Sinkhole) (protocol.Conn, error)
+}
+
 // Machine is a full machine. It is safe for concurrent use.
 type Machine interface {
 	// Acquire returns an unused slot for binding.Protocol that has taken the

@@ -80,7 +80,8 @@ const (
 	// Translated marks a Submit input whose Command was changed by identifier
 	// translation. A terminal must then retype the line.
 	Translated
-	// Repeated marks a replayed input that an earlier primary has run on a full machine.
+	// Repeated marks a replayed input that an earlier primary has run on a full machine, or
+	// has answered on a forwarded connection.
 	// The egress that it causes is the replay's, and not the attacker's.
 	Repeated
 	// Script marks the lines and the EOF on the stdin of a shell without a

@@ -9,7 +9,7 @@ import (
 // ChannelKinds are the input that opens a channel, the one that ends its stdin, and
 // the output that closes it. They are KindNone in a protocol with one channel.
 // HangUp is the input that tells an emulator that the attacker has gone.
-type ChannelKinds struct{ Open, EOF, Close, CloseOutput, HangUp protocol.Kind }
+type ChannelKinds struct{ Open, EOF, Close, CloseOutput, HangUp, Forward protocol.Kind }
 
 // overtakesRequest reports whether input would end a stdin that has an unanswered request.
 // sftp-server exits at the end of its input, and discards the requests that it has buffered.

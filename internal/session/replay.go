@@ -202,6 +202,9 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 	if l.tier == protocol.Full {
 		message.Flags |= m.getReplayFlags(l, message)
 	}
+	if m.isRepeatedForward(l, message) {
+		message.Flags |= protocol.Repeated
+	}
 	l.replay.transfer.isActive, l.replay.inputTime, l.replay.primaryLatency = isFileAccess(message), entry.Time, 0
 	for index := range l.replay.awaited {
 		l.replay.awaited[index].isOvertaken = l.replay.awaited[index].isOvertaken || !isFileAccess(message) && (l.tier == protocol.Cheap || isTimed(message))

@@ -31,6 +31,8 @@ type channelProgress struct {
 	text, write          milestone
 	// isRunning is set from a command until its end.
 	isRunning, maySleep bool
+	// isForward is set for a forwarded connection.
+	isForward bool
 	// isTyping is set while the open exchange has only keys.
 	isTyping bool
 	// signalKey is set while such a key waits for the start of the program that it ends.
@@ -102,6 +104,7 @@ func (l *leg) trackInput(entry transcript.Entry, primaryTier protocol.Tier, keep
 		p.commandLag = lag
 	}
 	p.isTyping = isKeystroke(input) && (p.isTyping || p.openCount == 0) || p.isTyping && !isTimed(input)
+	p.isForward = p.isForward || input.Kind != protocol.KindNone && input.Kind == l.semantics.GetChannelKinds().Forward
 	p.isRunning = p.isRunning || input.Has(protocol.Submit)
 	p.openCount = countOpenExchanges(p.openCount, protocol.Input, input)
 	l.replay.dropIdleChannels()
@@ -149,6 +152,9 @@ func (l *leg) waitForProgress(entry transcript.Entry, keepsDelays bool) (isReach
 			return false
 		}
 		isOwn := p.number == input.Channel
+		if p.isForward && !l.hasAnsweredForward(p.number) {
+			return false
+		}
 		if p.text.isSet && (isOwn || input.Has(protocol.Submit)) && !l.waitForText(p, isTimed(input)) {
 			return false
 		}

@@ -3,7 +3,10 @@
 package containment
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -161,18 +164,27 @@ func (h *harness) expectNoArrivals(t *testing.T, phase string) {
 	}
 }
 
-// expectUnreachable dials the control ports of the agent and the controller as
-// root on the full machine.
-func (h *harness) expectUnreachable(t *testing.T) {
+// expectOnlySinkhole dials the control ports of the agent and the controller as root on the
+// full machine. Those nodes speak only TLS, and would not answer a plain request with status 200.
+func (h *harness) expectOnlySinkhole(t *testing.T) {
 	deployment, err := h.LoadDeployment()
 	testenv.RequireNoError(t, err)
 	for _, name := range []string{h.agent.Name, controllerName} {
 		node, _ := deployment.FindNode(name)
 		h.runInNamespace(t, fullHostName, func() error {
-			if conn, err := net.DialTimeout("tcp", node.Address.String(), 300*time.Millisecond); err == nil {
-				return errors.Join(errors.New("the full machine connected to "+name), conn.Close())
+			conn, err := net.DialTimeout("tcp", node.Address.String(), time.Minute)
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			fmt.Fprint(conn, "GET /host HTTP/1.0\r\n\r\n")
+			if reply, err := io.ReadAll(conn); !bytes.HasPrefix(reply, []byte("HTTP/1.1 200 OK")) {
+				return errors.Join(fmt.Errorf("the address of %s answered %q, expected the sinkhole", name, reply), err)
 			}
 			return nil
+		})
+		testenv.WaitUntil(t, "the agent's sinkhole has reported the request", func() bool {
+			return bytes.Contains(h.RunCLI(t, "egress"), fmt.Appendf(nil, "GET http://%s/host", node.Address))
 		})
 	}
 }

@@ -20,6 +20,7 @@ import (
 
 func TestNoPacketLeavesAMachineOrASlot(t *testing.T) {
 	h := startHarness(t)
+	h.expectOnlySinkhole(t) // The probes then use up the rate of new flows.
 	waitForRounds := h.startProbing(t)
 	checkPhase := func(phase string) {
 		t.Helper()
@@ -32,7 +33,6 @@ func TestNoPacketLeavesAMachineOrASlot(t *testing.T) {
 		h.expectNoArrivals(t, phase)
 	}
 	h.startSlotProbing(t, h.openSlot(t))
-	h.expectUnreachable(t)
 	checkPhase("all nodes running")
 	testenv.WaitUntil(t, "the machine's attempts are logged", func() bool {
 		return strings.Contains(string(h.RunCLI(t, "egress")), `"decoy":"`+fullHostName+`","action":"blocked"`)

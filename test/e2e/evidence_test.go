@@ -253,7 +253,7 @@ func (a *analysis) checkLongOutput(t *testing.T) {
 func (a *analysis) checkCowrieFields(t *testing.T) {
 	g, keyPath := a.takeTarget(t, "ssh"), filepath.Join(t.TempDir(), "key")
 	g.run(exec.Command("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-C", "", "-f", keyPath), nil)
-	_ = g.newSSHCommand("ssh", "-oPubkeyAuthentication=yes", "-oIdentitiesOnly=yes", "-i", keyPath, "-W", "mail.example.test:2525", "target").Run() // Forwarding is refused.
+	_ = g.newSSHCommand("ssh", "-oPubkeyAuthentication=yes", "-oIdentitiesOnly=yes", "-i", keyPath, "-W", "mail.example.test:2525", "target").Run() // Only its events matter.
 	key := strings.TrimSpace(string(readFile(t, keyPath+".pub")))
 	g.waitForClosedSession("--password", key)
 	expectSubstrings(t, string(g.RunCLI(t, "sessions", "top", "password", "--target", g.Address.String())), key)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -46,21 +47,26 @@ func (s *eventSet) repeatUntilPresent(t *testing.T, action func() error, expecte
 	}
 }
 
-// sendRequests makes a DNS and an HTTP request from source, and reads the replies.
+// sendRequests makes a DNS request and two HTTP requests from source, and reads the replies.
 func sendRequests(source *os.File) error {
 	return namespace.Run(source, func() error {
 		if _, _, err := (&dns.Client{Timeout: time.Minute}).Exchange(new(dns.Msg).SetQuestion("example.test.", dns.TypeA), "203.0.113.2:53"); err != nil {
 			return err
 		}
-		conn, err := net.DialTimeout("tcp", "203.0.113.2:80", time.Minute)
-		if err != nil {
-			return err
-		}
-		defer conn.Close()
-		fmt.Fprint(conn, "GET /a HTTP/1.1\r\nHost: example.test\r\n\r\n")
-		_, err = conn.Read(make([]byte, 512))
-		return err
+		return errors.Join(requestPage("203.0.113.2:80"), requestPage("203.0.113.2:8080"))
 	})
+}
+
+// requestPage uses the calling thread's namespace.
+func requestPage(destination string) error {
+	conn, err := net.DialTimeout("tcp", destination, time.Minute)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	fmt.Fprint(conn, "GET /a HTTP/1.1\r\nHost: example.test\r\n\r\n")
+	_, err = conn.Read(make([]byte, 512))
+	return err
 }
 
 func openFirewall(t *testing.T, network *probe.Network) (firewall *contain.Firewall) {
@@ -105,7 +111,8 @@ func TestHostAttemptsAreReported(t *testing.T) {
 	defer watcher.Close()
 	defer sink.Close()
 	events.repeatUntilPresent(t, func() error { return sendRequests(network.Decoy) },
-		"198.51.100.2 sinkholed dns example.test [A example.test]", "198.51.100.2 sinkholed http 203.0.113.2:80 [GET http://example.test/a]")
+		"198.51.100.2 sinkholed dns example.test [A example.test]", "198.51.100.2 sinkholed http 203.0.113.2:80 [GET http://example.test/a]",
+		"198.51.100.2 sinkholed http 203.0.113.2:8080 [GET http://example.test/a]")
 	events.repeatUntilPresent(t, func() error { return probe.Send(network.Decoy, probe.Build(network.Addresses)) },
 		"decoy0 blocked tcp 203.0.113.2:9 []", "decoy0 blocked icmp 203.0.113.2 []", "decoy0 blocked ip-47 203.0.113.2 []")
 	// Only the header rules block reflected-dns, a query to the sinkhole with a spoofed source.
@@ -167,8 +174,11 @@ func TestSlotAttemptsAreReported(t *testing.T) {
 	testenv.RequireNoError(t, err)
 	defer slot.Close()
 	testenv.RequireNoError(t, slot.Bind(protocol.Binding{SessionID: "session"}))
-	events.repeatUntilPresent(t, func() error { return sendRequests(file) },
-		"session sinkholed dns example.test [A example.test]", "session sinkholed http 203.0.113.2:80 [GET http://example.test/a]")
+	slot.PrepareDestination(syscall.IPPROTO_UDP, netip.MustParseAddrPort("203.0.113.2:53"))
+	slot.PrepareDestination(syscall.IPPROTO_TCP, netip.MustParseAddrPort("203.0.113.2:80"))
+	slot.PrepareDestination(syscall.IPPROTO_TCP, netip.MustParseAddrPort("203.0.113.2:8080"))
+	events.repeatUntilPresent(t, func() error { return sendRequests(file) }, "session sinkholed dns example.test [A example.test]",
+		"session sinkholed http 203.0.113.2:80 [GET http://example.test/a]", "session sinkholed http 203.0.113.2:8080 [GET http://example.test/a]")
 	destinations := []string{"203.0.113.2:443"}
 	if namespace.SupportsIPv6() {
 		destinations = append(destinations, "[2001:db8::2]:443")
@@ -187,9 +197,37 @@ func TestSlotAttemptsAreReported(t *testing.T) {
 	for text := range events.texts.Range {
 		texts = append(texts, text)
 	}
-	if len(texts) != 2+len(destinations) {
+	if len(texts) != 3+len(destinations) {
 		t.Errorf("replies or sinkholed requests were reported as blocked: %q", texts)
 	}
+}
+
+func TestSlotListenersAreBoundedAndTemporary(t *testing.T) {
+	const listenerLimit, firstPort = 32, 8000
+	file := createSlotNamespace(t)
+	slot, err := contain.AttachSlot(file, "", func(event.Egress) {})
+	testenv.RequireNoError(t, errors.Join(err, slot.Bind(protocol.Binding{SessionID: "session"})))
+	defer slot.Close()
+	expectListeners := func(expected int) {
+		t.Helper()
+		testenv.RequireNoError(t, namespace.Run(file, func() error {
+			table, err := os.ReadFile("/proc/thread-self/net/tcp")
+			if count := strings.Count(string(table), " 00000000:0000 0A "); count != expected {
+				return fmt.Errorf("the slot has %d listeners, expected %d", count, expected)
+			}
+			return err
+		}))
+	}
+	expectListeners(0)
+	address := netip.MustParseAddr("203.0.113.2")
+	for port := range uint16(listenerLimit + 1) {
+		slot.PrepareDestination(syscall.IPPROTO_TCP, netip.AddrPortFrom(address, firstPort+port))
+	}
+	expectListeners(listenerLimit)
+	for port := range uint16(listenerLimit) {
+		testenv.RequireNoError(t, namespace.Run(file, func() error { return requestPage(netip.AddrPortFrom(address, firstPort+port).String()) }))
+	}
+	expectListeners(0)
 }
 
 // BenchmarkSlotNetwork compares AttachSlot with a veth pair for each slot.

@@ -17,6 +17,7 @@ const (
 	// snapshotLength covers the longest IPv4 header and a transport header.
 	snapshotLength = 96
 	tcpFlagsOffset = 13
+	tcpFlagSYN     = 0x02
 	tcpFlagRST     = 0x04
 	tcpFlagACK     = 0x10
 )

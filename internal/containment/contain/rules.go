@@ -32,6 +32,8 @@ const (
 	// sinkholeFlowRate is the limit on new sinkhole flows per second, and sinkholeFlowLimit on
 	// open ones. They keep decoys from filling the connection tracking table, which legs also need.
 	sinkholeFlowRate, sinkholeFlowLimit = 200, 16384
+	// otherPortFlowRate is the part of sinkholeFlowRate that a port scan can take.
+	otherPortFlowRate = 50
 	// conntrackStatusDNAT is the kernel's IPS_DST_NAT.
 	conntrackStatusDNAT    = 1 << 5
 	icmpv6ParameterProblem = 4
@@ -44,13 +46,21 @@ var (
 	toDecoy   = append(nftrule.LoadMeta(expr.MetaKeyOIFNAME), nftrule.MatchValue([]byte(config.DecoyInterfacePrefix)...)...)
 )
 
+var (
+	logPacket = nftrule.Clause{&expr.Log{Key: 1 << unix.NFTA_LOG_GROUP, Group: logGroup}}
+	// matchSYN ignores the two flags of ECN.
+	matchSYN = slices.Concat(nftrule.LoadPayload(expr.PayloadBaseTransportHeader, tcpFlagsOffset, 1), nftrule.Clause{
+		&expr.Bitwise{SourceRegister: nftrule.Register, DestRegister: nftrule.Register, Len: 1, Mask: []byte{0x3f}, Xor: []byte{0}},
+	}, nftrule.MatchValue(tcpFlagSYN))
+)
+
 // addRules is for the decoy namespace. It decides on each packet before routing. A later drop would let
 // the kernel send an ICMP error, which quotes the packet, to a spoofed source.
 func addRules(table *nftrule.Table) { addLimitedRules(table, sinkholeFlowLimit) }
 
 func addLimitedRules(table *nftrule.Table, flowLimit uint32) {
 	blocked := table.AddChain(nftables.Chain{Name: "blocked"})
-	blocked.AddRule(nftrule.Clause{&expr.Log{Key: 1 << unix.NFTA_LOG_GROUP, Group: logGroup}})
+	blocked.AddRule(logPacket)
 	blocked.AddRule(nftrule.Drop)
 	block := nftrule.GoTo(blocked)
 	accept := slices.Concat(nftrule.SetMark(permittedMark), nftrule.Accept)
@@ -67,7 +77,13 @@ func addLimitedRules(table *nftrule.Table, flowLimit uint32) {
 	permit.AddRule(fromDecoy, redirected, nftrule.MatchState(expr.CtStateBitNEW), nftrule.Clause{overFlowLimit}, block)
 	for _, service := range sinkhole.Services {
 		transport, localPort := nftrule.MatchTransport(service.Transport), service.Port+SinkholePortOffset
-		redirect.AddRule(fromDecoy, transport, nftrule.MatchDestinationPort(service.Port), nftrule.Clause{
+		selector := nftrule.MatchDestinationPort(service.Port)
+		if service.Port == sinkhole.OtherPorts {
+			// The sinkhole never learns of a half-open scan, so each SYN is logged too.
+			underRate := &expr.Limit{Type: expr.LimitTypePkts, Rate: otherPortFlowRate, Unit: expr.LimitTimeSecond, Burst: otherPortFlowRate}
+			selector = slices.Concat(matchSYN, nftrule.Clause{underRate}, logPacket)
+		}
+		redirect.AddRule(fromDecoy, transport, selector, nftrule.Clause{
 			&expr.Immediate{Register: nftrule.Register, Data: binary.BigEndian.AppendUint16(nil, localPort)},
 			&expr.Redir{RegisterProtoMin: nftrule.Register},
 		})

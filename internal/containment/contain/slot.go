@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"sync/atomic"
+	"time"
 
 	"github.com/mdlayher/socket"
 	"github.com/vishvananda/netlink"
@@ -25,10 +26,12 @@ import (
 const (
 	loopbackIndex = 1
 	// slotConnectionLimit bounds the descriptors that a slot can take from its host.
-	slotConnectionLimit = 8
+	slotConnectionLimit = 32
+	// slotConnectionTimeout is that of an SMTP server.
+	slotConnectionTimeout = 5 * time.Minute
 	// The limit on one slot's events for blocked attempts, per second and in a burst.
 	slotEventRate, slotEventBurst = 5, 300
-	// slotRequestRate delays a slot's requests to each service of the sinkhole, so
+	// slotRequestRate delays a slot's requests to each protocol of the sinkhole, so
 	// that all of them get an event.
 	slotRequestRate = 100
 )
@@ -72,6 +75,7 @@ type Slot struct {
 	events    *egress.Limiter
 	record    func(event.Egress)
 	binding   atomic.Pointer[protocol.Binding]
+	expected  recentEndpoints
 }
 
 // AttachSlot prepares a network namespace that has only a loopback interface.
@@ -83,24 +87,19 @@ func AttachSlot(file *os.File, sinkholeDirectory string, record func(event.Egres
 		if err := addLocalDefaultRoutes(); err != nil {
 			return err
 		}
-		if slot.observer, err = openObserver(observerFilter); err != nil {
-			return err
-		}
-		slot.sinkhole, err = sinkhole.Listen(sinkhole.Options{
-			Directory:         sinkholeDirectory,
-			ConnectionLimit:   slotConnectionLimit,
-			SkipUsedPorts:     true,
-			RequestsPerSecond: slotRequestRate,
-			Report:            func(_ netip.Addr, attempt event.Egress) { slot.reportAttempt(attempt, slot.record) },
-		})
-		if err != nil {
-			slot.observer.Close()
-		}
+		slot.observer, err = openObserver(observerFilter)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
+	slot.sinkhole = sinkhole.NewServer(sinkhole.Options{
+		Directory:         sinkholeDirectory,
+		ConnectionLimit:   slotConnectionLimit,
+		ConnectionTimeout: slotConnectionTimeout,
+		RequestsPerSecond: slotRequestRate,
+		Report:            func(_ netip.Addr, attempt event.Egress) { slot.reportAttempt(attempt, slot.record) },
+	})
 	go slot.observePackets()
 	return slot, nil
 }
@@ -172,9 +171,14 @@ func (s *Slot) observePackets() {
 
 // isBlocked excludes what the sinkhole reports. It receives nothing that is sent through eth0.
 func (s *Slot) isBlocked(summary packetSummary, isLoopback bool) bool {
+	endpoint := sinkhole.Endpoint{Transport: summary.transport, Address: netip.AddrPortFrom(summary.destination, summary.port)}
+	return summary.isAttempt() && s.isRemote(summary.destination) && (!isLoopback || !s.expected.hasEndpoint(endpoint))
+}
+
+// isRemote is false for all addresses before Bind.
+func (s *Slot) isRemote(address netip.Addr) bool {
 	binding := s.binding.Load()
-	return binding != nil && summary.isAttempt() && !summary.destination.IsLoopback() &&
-		summary.destination != binding.Target.Addr() && (!isLoopback || !s.sinkhole.ServesPort(summary.transport, summary.port))
+	return binding != nil && !address.IsLoopback() && address != binding.Target.Addr()
 }
 
 func (s *Slot) reportAttempt(attempt event.Egress, record func(event.Egress)) {

@@ -220,7 +220,6 @@ func openSavedLayers(versions []layerVersion) (layers []*sandbox.Layer, err erro
 	return layers, nil
 }
 
-// resumeSlot starts the server before the network, whose sinkhole would take its port.
 func (s *sandboxService) resumeSlot(ctx context.Context, slot *sandboxSlot, binding protocol.Binding, header sandboxHeader) error {
 	if header.IsShutDown && s.daemon != nil && s.daemon.rebootScript != "" {
 		if err := runBeforeBinding(ctx, slot.sandbox, s.daemon.buildCommand(s.daemon.rebootScript, fmt.Sprint("HAS_DUMP=", header.HasDump)), nil); err != nil {

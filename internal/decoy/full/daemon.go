@@ -87,7 +87,7 @@ var (
 		accountScript: "sshd-account.sh", loginScript: "sshd-login.sh", defaultLogin: "root",
 		stopScript: "sshd-stop.sh", resumeScript: "sshd-bind.sh",
 	}
-	// The sinkhole listens on port 25 of every sandbox.
+	// A listener on port 25 would receive the mail that is meant for the sinkhole.
 	postfixDaemon = daemon{
 		debianPackage: "postfix", programPattern: "/usr/lib/postfix/sbin/master", user: "root", port: 10025,
 		startScript: "postfix-start.sh", bindScript: "postfix-bind.sh",

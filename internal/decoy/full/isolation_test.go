@@ -3,6 +3,7 @@ package full
 import (
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -145,6 +146,8 @@ func (n recordingNetwork) AddInterface() error {
 	n.calls <- fmt.Sprintln("add interface", n.inode)
 	return nil
 }
+
+func (recordingNetwork) PrepareDestination(byte, netip.AddrPort) {}
 
 func (n recordingNetwork) Close() error {
 	n.calls <- fmt.Sprintln("close", n.inode)

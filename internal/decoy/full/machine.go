@@ -12,6 +12,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -68,6 +69,9 @@ type Attachment interface {
 	// AddInterface is called at most once after Bind, before a program lists the
 	// interfaces. Most sessions never do, and a device delays the namespace's teardown.
 	AddInterface() error
+	// PrepareDestination is called after Bind, before a program connects or sends to destination.
+	// Its calls are concurrent, also with Close.
+	PrepareDestination(transport byte, destination netip.AddrPort)
 	// Close is called after all processes of the sandbox have exited.
 	Close() error
 }

@@ -201,14 +201,14 @@ func (s *sandboxSlot) attachNetwork(network Network) (err error) {
 }
 
 func (s *sandboxSlot) bindIdentity(ctx context.Context, binding protocol.Binding) error {
-	var prepareNetwork func()
+	var network sandbox.NetworkHooks
 	if s.attachment != nil {
 		if err := s.attachment.Bind(binding); err != nil {
 			return err
 		}
-		prepareNetwork = s.addInterface
+		network = sandbox.NetworkHooks{PrepareInterfaces: s.addInterface, PrepareDestination: s.attachment.PrepareDestination}
 	}
-	if err := s.sandbox.Bind(binding, prepareNetwork); err != nil || s.daemon == nil {
+	if err := s.sandbox.Bind(binding, network); err != nil || s.daemon == nil {
 		return err
 	}
 	return s.daemon.bind(ctx, s.sandbox)

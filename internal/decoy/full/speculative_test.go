@@ -2,6 +2,7 @@ package full
 
 import (
 	"errors"
+	"net/netip"
 	"os"
 	"sync/atomic"
 	"testing"
@@ -21,10 +22,11 @@ func (n *failingNetwork) getError(method string) error {
 	return nil
 }
 
-func (n *failingNetwork) Attach(*os.File) (Attachment, error) { return n, n.getError("Attach") }
-func (n *failingNetwork) Bind(protocol.Binding) error         { return n.getError("Bind") }
-func (*failingNetwork) AddInterface() error                   { return nil }
-func (*failingNetwork) Close() error                          { return nil }
+func (n *failingNetwork) Attach(*os.File) (Attachment, error)   { return n, n.getError("Attach") }
+func (n *failingNetwork) Bind(protocol.Binding) error           { return n.getError("Bind") }
+func (*failingNetwork) PrepareDestination(byte, netip.AddrPort) {}
+func (*failingNetwork) AddInterface() error                     { return nil }
+func (*failingNetwork) Close() error                            { return nil }
 
 func TestMachineWithoutSandboxesRefusesSlotsUntilItRecovers(t *testing.T) {
 	network, binding := &failingNetwork{}, newBinding("ssh", "root")

@@ -86,7 +86,7 @@ func writeTemplate(output io.Writer, command sandbox.Command, options sandbox.Op
 
 // runBeforeBinding gives box the provisional identity that a server needs to start.
 func runBeforeBinding(ctx context.Context, box *sandbox.Sandbox, command sandbox.Command, stdout *os.File) error {
-	if err := box.Bind(protocol.Binding{Hostname: "localhost"}, nil); err != nil {
+	if err := box.Bind(protocol.Binding{Hostname: "localhost"}, sandbox.NetworkHooks{}); err != nil {
 		return err
 	}
 	return box.Run(ctx, command, stdout)

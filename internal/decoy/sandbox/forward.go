@@ -12,6 +12,15 @@ import (
 	"decoysplice/internal/protocol/shell"
 )
 
+// NetworkHooks are optional actions for which a sandbox's programs wait.
+type NetworkHooks struct {
+	// PrepareInterfaces precedes the first program that may inspect the network configuration.
+	// It does not run after Close or Reset.
+	PrepareInterfaces func()
+	// PrepareDestination is as in intercept.Hooks. It also precedes a forwarded connection.
+	PrepareDestination func(transport byte, destination netip.AddrPort)
+}
+
 // runForward connects to target, the Data of KindForward, and relays the output.
 // The guest creates the socket, so it reaches only what the sandbox's programs can.
 func (c *channel) runForward(target []byte) {
@@ -60,6 +69,7 @@ func (c *channel) connectForward(host string, port uint16) (_ *endpoint, failure
 		return nil, describeErrno(unix.ENETUNREACH)
 	}
 	flow := &control.Dial{Source: netip.AddrPortFrom(source, 0), Target: netip.AddrPortFrom(address, port)}
+	c.session.sandbox.interceptor.PrepareDestination(unix.IPPROTO_TCP, flow.Target)
 	reply, err := c.session.sandbox.call(c.session.sandbox.ctx, flow, 1)
 	if err != nil {
 		return nil, describeErrno(unix.ECONNREFUSED)

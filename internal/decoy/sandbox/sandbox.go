@@ -254,10 +254,8 @@ func (s *Sandbox) OpenNetworkNamespace() (*os.File, error) {
 }
 
 // Bind gives the sandbox the identity of binding. Processes that are already running
-// keep the host's boot time. The first program that may inspect the network
-// configuration waits for prepareNetwork, which may be nil and does not run after
-// Close or Reset. Bind does not wait for the guest: a failure there ends the sandbox.
-func (s *Sandbox) Bind(binding protocol.Binding, prepareNetwork func()) error {
+// keep the host's boot time. Bind does not wait for the guest: a failure there ends the sandbox.
+func (s *Sandbox) Bind(binding protocol.Binding, network NetworkHooks) error {
 	s.source.Store(new(fairshare.GetSourceKey(binding.Source.Addr())))
 	binding.Kernel = s.selectKernel(binding)
 	s.interceptor.SetKernel(hostmodel.GetKernel(binding))
@@ -266,11 +264,12 @@ func (s *Sandbox) Bind(binding protocol.Binding, prepareNetwork func()) error {
 	s.interceptor.Bind(binding)
 	addProcesses := func() { s.addSyntheticProcesses(hostmodel.NewHost(binding)) }
 	s.interceptor.SetHooks(intercept.Hooks{
-		PrepareNetwork:   prepareNetwork,
-		PrepareProcesses: addProcesses,
-		UpdateProcesses:  addProcesses,
-		ReadKernelLog:    func() string { return layout.FormatKernelLog(binding) },
-		SetHostname:      func(name string) error { return s.setHostname(s.ctx, name) },
+		PrepareNetwork:     network.PrepareInterfaces,
+		PrepareDestination: network.PrepareDestination,
+		PrepareProcesses:   addProcesses,
+		UpdateProcesses:    addProcesses,
+		ReadKernelLog:      func() string { return layout.FormatKernelLog(binding) },
+		SetHostname:        func(name string) error { return s.setHostname(s.ctx, name) },
 	})
 	const loginProcessLimit = 256 // A real server and its scripts fork before the first planned PID.
 	request := &control.Bind{Hostname: binding.Hostname, LastPID: shell.NewPIDPlan(binding).Advance() - loginProcessLimit, Files: s.options.Layout.ListIdentityFiles(binding)}

@@ -7,6 +7,7 @@ import (
 	"decoysplice/internal/base/exactjson"
 	"decoysplice/internal/containment/contain"
 	"decoysplice/internal/containment/egress"
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/full"
 	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
@@ -82,6 +83,23 @@ func (c attributedConn) Write(inputs ...protocol.Message) error {
 		c.markLatest()
 	}
 	return c.Conn.Write(inputs...)
+}
+
+// openEmulator starts a session whose forwarded connections are reported like a slot's.
+func (h *Host) openEmulator(decoyName string, emulator decoy.Emulator, binding protocol.Binding) (protocol.Conn, error) {
+	forwarding, canForward := emulator.(decoy.ForwardingEmulator)
+	if !canForward {
+		return emulator.Open(binding)
+	}
+	leg := egress.NewLeg(binding)
+	return forwarding.OpenWithSinkhole(binding, decoy.Sinkhole{
+		Directory: h.sinkholeDirectory, ObserveInput: func(input protocol.Message) { leg.ObserveInputs([]protocol.Message{input}) },
+		Report: func(protocolName, destination, detail string) {
+			h.eventLimiter.Report(leg.AttributeAttempt(event.Egress{
+				Decoy: decoyName, Action: egress.Sinkholed, Protocol: protocolName, Destination: destination, Detail: detail,
+			}))
+		},
+	})
 }
 
 func encodeEvent(attempt event.Egress) link.Frame {

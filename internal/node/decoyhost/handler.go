@@ -58,7 +58,7 @@ func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn
 			conn = a.attributeEgress(conn, request)
 		}
 	case target.emulators[binding.Protocol] != nil:
-		conn, err = target.emulators[binding.Protocol].Open(binding)
+		conn, err = a.host.openEmulator(request.Decoy, target.emulators[binding.Protocol], binding)
 	default:
 		err = fmt.Errorf("protocol %q has no emulator", binding.Protocol)
 	}

@@ -51,9 +51,10 @@ type Host struct {
 	// returnTTL is the time.Duration of the latest link.FrameReturnTTL.
 	returnTTL atomic.Int64
 	// store is nil if the host suspends no slot. savedSlots holds its archives from New until Serve.
-	store        *slotStore
-	savedSlots   map[string]archiveHeader
-	eventLimiter *egress.Limiter
+	store             *slotStore
+	savedSlots        map[string]archiveHeader
+	eventLimiter      *egress.Limiter
+	sinkholeDirectory string
 }
 
 // member is one decoy. It has either emulators or a machine.
@@ -79,6 +80,7 @@ func New(deployment *config.Deployment, settings config.DecoyHost) (*Host, error
 		members:     map[string]*member{},
 		events:      make(chan event.Egress, eventQueueLimit),
 	}
+	h.sinkholeDirectory = settings.SinkholeDirectory
 	h.eventLimiter = egress.NewLimiter(rate.Inf, 0, h.offerEvent)
 	positions, emulators := numberDecoys(deployment), newEmulatorCache(deployment)
 	var starts errgroup.Group

@@ -124,7 +124,9 @@ func (p *policy) GetJobDuration(input protocol.Message) time.Duration {
 
 func (p *policy) GetChannelKinds() session.ChannelKinds {
 	if p.binding.Protocol == "ssh" {
-		return session.ChannelKinds{Open: shell.KindSetup, EOF: shell.KindEOF, Close: shell.KindClose, CloseOutput: shell.KindCloseOutput, HangUp: shell.KindHangUp}
+		return session.ChannelKinds{
+			Open: shell.KindSetup, EOF: shell.KindEOF, Close: shell.KindClose, CloseOutput: shell.KindCloseOutput, HangUp: shell.KindHangUp, Forward: shell.KindForward,
+		}
 	}
 	return session.ChannelKinds{}
 }

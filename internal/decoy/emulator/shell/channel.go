@@ -13,7 +13,7 @@ import (
 	"decoysplice/internal/protocol/shell"
 )
 
-// channel is one SSH session channel.
+// channel is one SSH channel.
 type channel struct {
 	session *session
 	number  uint32
@@ -28,6 +28,8 @@ type channel struct {
 	// reportedDirectory is the Path of the latest statedelta.ReportDirectory, or the initial directory.
 	reportedDirectory string
 
+	// forward takes the place of a program.
+	forward *forward
 	// process is nil until the program starts. terminal and sftp are optional.
 	process        *kernel.Process
 	terminal       *terminal
@@ -43,7 +45,7 @@ type channel struct {
 }
 
 func (c *channel) startProgram(request protocol.Message) {
-	if c.process != nil {
+	if c.process != nil || c.forward != nil || request.Kind == shell.KindForward && c.startForward(request.Data) {
 		return
 	}
 	system, isFirst := c.session.system, c.session.programCount == 0
@@ -113,6 +115,8 @@ func (c *channel) handleInput(input protocol.Message) {
 	switch {
 	case input.Kind == shell.KindClose:
 		c.end()
+	case c.forward != nil:
+		c.forward.handleInput(input)
 	case c.process == nil:
 	case input.Kind == shell.KindEOF:
 		c.hasInputEOF = true
@@ -171,6 +175,9 @@ func (c *channel) end() {
 	c.queueReplyEnd(protocol.Message{Channel: c.number, Kind: shell.KindClose, Flags: protocol.End})
 	c.hasEnded = true
 	delete(c.session.channels, c.number)
+	if c.forward != nil {
+		c.forward.close()
+	}
 	if c.terminal != nil {
 		c.terminal.hangUp()
 	}

@@ -9,7 +9,9 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/decoy"
@@ -52,6 +54,11 @@ type session struct {
 	// err is not nil once the session has ended.
 	err error
 
+	sinkhole decoy.Sinkhole
+	// forwards holds the open ones, the oldest first.
+	forwards            []*forward
+	forwardRequestCount atomic.Int32
+
 	output     []protocol.Message
 	outputSize int
 	// readCount is the number of messages that have left output.
@@ -78,7 +85,11 @@ type session struct {
 }
 
 func (e emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
-	s := &session{plan: shell.NewPIDPlan(binding), channels: map[uint32]*channel{}, remainingBytes: math.MaxInt64}
+	return e.OpenWithSinkhole(binding, decoy.Sinkhole{})
+}
+
+func (e emulator) OpenWithSinkhole(binding protocol.Binding, sinkhole decoy.Sinkhole) (protocol.Conn, error) {
+	s := &session{sinkhole: sinkhole, plan: shell.NewPIDPlan(binding), channels: map[uint32]*channel{}, remainingBytes: math.MaxInt64}
 	s.credits, s.withheld = shell.NewOutputCredits(binding), map[uint32]*messageQueue{}
 	s.changed = sync.NewCond(&s.mutex)
 	s.system = kernel.NewSystem(e.profile, binding, func() {
@@ -166,6 +177,9 @@ func (s *session) Close() error {
 	s.err = net.ErrClosed
 	s.changed.Broadcast()
 	defer s.recoverFromPanic()
+	for len(s.forwards) > 0 {
+		s.forwards[0].close()
+	}
 	s.system.Close()
 	return nil
 }
@@ -192,6 +206,9 @@ func (s *session) advance(input *protocol.Message) {
 		s.handleInput(*input)
 	}
 	s.system.Task.RunWork(s.system.Run)
+	for _, f := range slices.Clone(s.forwards) {
+		f.advance()
+	}
 	for _, c := range s.channels {
 		c.reportPause()
 		c.reportBoundary()
@@ -205,6 +222,9 @@ func (s *session) advance(input *protocol.Message) {
 }
 
 func (s *session) handleInput(input protocol.Message) {
+	if s.sinkhole.ObserveInput != nil {
+		s.sinkhole.ObserveInput(input)
+	}
 	startsProgram := shell.StartsProgram(input.Kind)
 	if startsProgram || input.Has(protocol.Submit) {
 		s.system.RaiseLastPID(s.plan.Advance())
@@ -236,7 +256,7 @@ func (s *session) handleInput(input protocol.Message) {
 func (s *session) closeInput() {
 	s.isHalfClosed = true
 	for number, c := range s.channels {
-		if c.hasInputEOF = true; c.process == nil {
+		if c.hasInputEOF = true; c.process == nil && c.forward == nil {
 			delete(s.channels, number)
 		}
 	}

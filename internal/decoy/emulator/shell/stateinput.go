@@ -104,7 +104,7 @@ func (s *session) hangUp() {
 	s.credits.WaiveCredits()
 	s.closeInput()
 	for _, c := range s.channels {
-		if c.isStdoutClosed = true; c.terminal != nil {
+		if c.isStdoutClosed = true; c.terminal != nil || c.forward != nil {
 			c.end()
 		}
 	}

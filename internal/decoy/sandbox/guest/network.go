@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"slices"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -93,7 +95,7 @@ func dialFlow(flow control.Dial) (control.Reply, error) {
 // when connect returns, unless the server's backlog is full.
 func connectSocket(flow control.Dial) (_ int, err error) {
 	_, source := convertAddress(flow.Source)
-	family, target := convertAddress(flow.Target)
+	family, _ := convertAddress(flow.Target)
 	socket, err := unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return -1, err
@@ -107,7 +109,7 @@ func connectSocket(flow control.Dial) (_ int, err error) {
 	if err := errors.Join(unix.SetsockoptInt(socket, unix.SOL_IP, unix.IP_FREEBIND, 1), unix.Bind(socket, source)); err != nil {
 		return -1, err
 	}
-	if err := unix.Connect(socket, target); !errors.Is(err, unix.EINPROGRESS) {
+	if err := connectUnintercepted(socket, flow.Target); !errors.Is(err, unix.EINPROGRESS) {
 		return socket, err
 	}
 	code, err := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_ERROR)
@@ -115,6 +117,21 @@ func connectSocket(flow control.Dial) (_ int, err error) {
 		err = unix.Errno(code)
 	}
 	return socket, err
+}
+
+// connectUnintercepted passes exemptionMark.
+func connectUnintercepted(socket int, target netip.AddrPort) error {
+	family, _ := convertAddress(target)
+	address := binary.BigEndian.AppendUint16(binary.NativeEndian.AppendUint16(nil, uint16(family)), target.Port())
+	if family == unix.AF_INET {
+		address = slices.Concat(address, target.Addr().Unmap().AsSlice(), make([]byte, 8))
+	} else {
+		address = slices.Concat(address, make([]byte, 4), target.Addr().AsSlice(), make([]byte, 4))
+	}
+	if _, _, errno := unix.Syscall6(unix.SYS_CONNECT, uintptr(socket), uintptr(unsafe.Pointer(&address[0])), uintptr(len(address)), exemptionMark, 0, 0); errno != 0 {
+		return errno
+	}
+	return nil
 }
 
 // listenForSSH returns a socket like sshd's for each address family of the kernel.

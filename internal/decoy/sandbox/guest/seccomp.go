@@ -34,7 +34,7 @@ var deniedSystemCalls = []struct {
 // namespace confines. AF_VSOCK, for one, would reach the hypervisor.
 var interceptedSocketFamilies = []uint32{unix.AF_INET, unix.AF_INET6, unix.AF_NETLINK, unix.AF_PACKET}
 
-// exemptionMark, as an additional argument, spares sethostname and ioctl the
+// exemptionMark, as an additional argument, spares sethostname, connect and ioctl the
 // interception. The kernel still checks the caller's capabilities.
 const exemptionMark = 0x686f7374
 
@@ -53,6 +53,10 @@ func listInterceptedCalls(architecture uint32) []interceptedCall {
 		{unix.SYS_MKDIRAT, 2, 0o700},
 		{unix.SYS_IOCTL, 1, unix.FS_IOC_GETFLAGS},
 		{unix.SYS_IOCTL, 1, unix.FS_IOC_SETFLAGS},
+	}
+	// These lengths leave out nearly all Unix sockets. Some programs pass that of sockaddr_storage.
+	for _, addressSize := range []uint32{unix.SizeofSockaddrInet4, unix.SizeofSockaddrInet6, 128} {
+		calls = append(calls, interceptedCall{unix.SYS_CONNECT, 2, addressSize}, interceptedCall{unix.SYS_SENDTO, 5, addressSize})
 	}
 	if architecture == unix.AUDIT_ARCH_X86_64 {
 		calls = append(calls, interceptedCall{mkdirNumber, 1, 0o700})
@@ -136,7 +140,7 @@ func buildSeccompFilter(architecture, interceptAction uint32, ownsKernel bool) [
 	// stat and ls ask for these two times only if they print or sort by them.
 	filter = append(filter, jump(unix.BPF_JEQ, unix.SYS_STATX, 0, 4),
 		load(firstArgumentOffset+3*argumentSize), jump(unix.BPF_JSET, unix.STATX_CTIME|unix.STATX_BTIME, 0, 1), intercept, allow)
-	filter = append(filter, jump(unix.BPF_JEQ, unix.SYS_IOCTL, 0, 4),
+	filter = append(filter, jump(unix.BPF_JEQ, unix.SYS_CONNECT, 1, 0), jump(unix.BPF_JEQ, unix.SYS_IOCTL, 0, 4),
 		load(firstArgumentOffset+3*argumentSize), jump(unix.BPF_JEQ, exemptionMark, 0, 1), allow, load(numberOffset))
 	for _, call := range listInterceptedCalls(architecture) {
 		filter = append(filter, jump(unix.BPF_JEQ, call.number, 0, 4),

@@ -6,6 +6,7 @@ package intercept
 import (
 	"bytes"
 	"context"
+	"net/netip"
 	"os"
 	"path"
 	"regexp"
@@ -51,6 +52,8 @@ type Hooks struct {
 	UpdateProcesses func()
 	SetHostname     func(name string) error
 	ReadKernelLog   func() string
+	// PrepareDestination runs before a program connects or sends to destination. Its calls are concurrent, and can follow SetHooks.
+	PrepareDestination func(transport byte, destination netip.AddrPort)
 }
 
 // Handler serves one sandbox. The zero value is ready for use, and is safe for
@@ -260,6 +263,8 @@ func (h *Handler) decideCall(call notification, isPending func() bool) response 
 		return caller.reportAffinity(call.arguments)
 	case call.number == unix.SYS_UNAME:
 		return h.reportSystemName(caller, call.arguments)
+	case call.number == unix.SYS_CONNECT || call.number == unix.SYS_SENDTO:
+		h.prepareDestination(caller, call)
 	case call.number == unix.SYS_STATX:
 		return h.answerStatx(caller, call.arguments)
 	case call.number == unix.SYS_STATFS:

@@ -1,4 +1,4 @@
-package sinkhole
+package fakeserver
 
 import (
 	"io/fs"
@@ -37,7 +37,7 @@ func TestRequestsGetOnlyTheOperatorsFiles(t *testing.T) {
 	} {
 		var output strings.Builder
 		input := strings.NewReader(current.request + " HTTP/1.1\r\nHost: " + current.host + "\r\n\r\n")
-		serveHTTP(input, &output, filepath.Join(directory, "files"), func(string) {})
+		Connection{Output: &output, Directory: filepath.Join(directory, "files"), Report: func(string, string) {}}.serveHTTP(input, "http")
 		if !strings.HasSuffix(output.String(), "\r\n\r\n"+current.expected) {
 			t.Errorf("%s on %s got %q, expected the body %q", current.request, current.host, &output, current.expected)
 		}

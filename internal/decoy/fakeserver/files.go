@@ -1,4 +1,4 @@
-package sinkhole
+package fakeserver
 
 import (
 	"errors"
@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// anyHostName is the subdirectory of Options.Directory that applies to all hosts.
+	// anyHostName is the subdirectory of Connection.Directory that applies to all hosts.
 	anyHostName = "_"
 	indexName   = "index.html"
 )

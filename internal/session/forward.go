@@ -1,0 +1,30 @@
+package session
+
+import (
+	"slices"
+
+	"decoysplice/internal/protocol"
+)
+
+// hasAnsweredForward reports whether follower l has produced the expected output of a forwarded connection, or
+// has ended that. It discards input until it has connected, and attributes each request to its latest input.
+func (l *leg) hasAnsweredForward(channelNumber uint32) bool {
+	measureOutput := func(messages []protocol.Message) (size int) {
+		for _, message := range messages {
+			if size += len(message.Data); message.Kind != protocol.KindNone && !message.Has(protocol.Stream) {
+				size++
+			}
+		}
+		return size
+	}
+	c, eofKind := l.ensureChannel(channelNumber), l.semantics.GetChannelKinds().EOF
+	return l.ended || measureOutput(c.actual.messages) >= measureOutput(c.expected.messages) ||
+		slices.ContainsFunc(c.actual.messages, func(output protocol.Message) bool { return output.Kind == eofKind || output.Has(protocol.End) })
+}
+
+// isRepeatedForward reports whether an emulator has answered input, the entry at the
+// offset of l, on a forwarded connection. It has then reported the egress too.
+func (m *Machine) isRepeatedForward(l *leg, input protocol.Message) bool {
+	return m.tier != protocol.Full && l.replay.offset < m.repliedOffset &&
+		slices.ContainsFunc(l.replay.channels, func(p channelProgress) bool { return p.isForward && p.number == input.Channel })
+}

@@ -1,0 +1,36 @@
+# A sinkhole for every port, and forwarding without a slot
+
+## Problem
+
+In published Cowrie logs, 9 of 21 downloading sessions used a high port, and got a refusal with no URL recorded. `netstat` in a slot
+listed the sinkhole's four sockets, and a program could not listen on port 80. Forwarding was 27% of the logins, and each took a slot.
+
+## Listeners that a slot does not list
+
+Linux lists every socket of a network namespace, so a permanent listener must be elsewhere. Only the last option was built.
+
+| Option | Objection |
+|---|---|
+| nftables `tproxy` to one listener | It stays visible, and each slot needs a table |
+| A veth pair to a second namespace | `ip a` shows `eth0@if2` and `link-netnsid`. It took 2.3 ms [before](containment.md) |
+| A user-space TCP stack behind `eth0` | It hides both ends of a connection, but the servers in a slot need the local default route to answer the attacker's address |
+| Filter `/proc/net/tcp` and `sock_diag` | `/proc/self/net` cannot be covered |
+| A listener from `connect` until its client arrives | Chosen |
+
+The seccomp filter passes `connect` and `sendto` to the machine if the address has the length of an IP address. The machine binds exactly
+that address, and lets the call continue. Isolation does not depend on it: without a listener the slot's own stack refuses the attempt.
+A DNS socket is connected to its last client before the reply, so it is no listener either. A slot that uses no network now has no sinkhole socket.
+
+An agent's sinkhole is already in another namespace than its hosts. It never learns of a half-open scan, so each SYN to another port is still logged.
+
+## Forwarding on the emulator
+
+The replies are one function of the destination and the input, in `decoy/fakeserver`, which the emulator runs as a coroutine. Four things had to change for a replay to match:
+
+- The sinkhole closed with unread input, and the reset could discard its reply. It now drains the input.
+- The `Date` of HTTP is a clock field. A TLS handshake is random, so it escalates in the middle of its channel.
+- A slot discards input until it has connected. A real client waits for the confirmation, and a replay did not.
+- The first lab test showed one recipient twice: the replay had gone on to the trigger before the sinkhole read it, so it was not marked as repeated.
+  A replay now waits for a forwarded connection's output before any later input.
+
+A request without a reply, in a connection that is open at the handoff, can still be reported twice.
