@@ -70,7 +70,8 @@ scripts:
     think_ms: {uniform: [0, 100]}
     steps:
       - login: valid
-      - {exec: 'cd ~; chattr -ia .ssh; lockr -ia .ssh', escalate: true, expect: 'lockr: command not found'}
+      # The emulator answers this only without -R.
+      - {exec: 'cd ~; chattr -R -ia .ssh; lockr -ia .ssh', escalate: true, expect: 'lockr: command not found'}
       - {exec: 'cd ~ && rm -rf .ssh && mkdir .ssh && echo "ssh-ed25519 AAAA{{session_id}} visitor" >> .ssh/authorized_keys && chmod -R go= .ssh'}
       - {exec: 'uname -a', expect: '^Linux '}
   ssh_survey:

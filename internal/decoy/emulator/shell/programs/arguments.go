@@ -21,6 +21,8 @@ func (c *invocation) parseArguments(supported string) {
 			c.usesColor = c.GetOutputWidth() > 0 && c.Getenv("TERM").Data != "dumb"
 		case argument.Data == "--color=never" && (name == "ls" || name == "grep"):
 			c.usesColor = false
+		case (name == "pkill" || name == "killall") && strings.ContainsAny(argument.Data, "0123456789"):
+			c.RequireSupport(argument.Data == "-9" && len(rest) == len(c.Arguments)-2)
 		case (name == "head" || name == "tail" || name == "last") && len(rest) == len(c.Arguments)-2 && isDecimal(argument.Data[1:]):
 			c.RequireSupport(name == "head" || len(rest) <= 1)
 			c.options['n'] = []text.Text{argument.SliceFrom(1)}

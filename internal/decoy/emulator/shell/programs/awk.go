@@ -19,6 +19,8 @@ type awkValue struct {
 	text.Text
 	number    float64
 	isNumeric bool
+	// isComputed is set for a number that is no input.
+	isComputed bool
 }
 
 // awkRule is a pattern and its action. phase is BEGIN, END or empty.
@@ -28,7 +30,7 @@ type awkRule struct {
 	action  func()
 }
 
-// awkProgram is the state of awk without loops, arrays, functions and redirections.
+// awkProgram is the state of awk without loops, arrays, redirections and most functions.
 type awkProgram struct {
 	*invocation
 	// source is the part of the program that is not parsed yet.
@@ -38,11 +40,16 @@ type awkProgram struct {
 	// columns holds $0 and the fields.
 	columns   []text.Text
 	separator string
+	// hasEditedNumber is set once a substitution has left a number in a column.
+	hasEditedNumber bool
 	// jump is next or exit while the rest of the rules is skipped.
 	jump string
 	// recordCapacity and variableCapacity are the memory reserved for columns and variables.
 	recordCapacity, variableCapacity int
 }
+
+// awkMemoryPerByte allows for each byte of a record to separate a column.
+const awkMemoryPerByte = 64
 
 var awkNumber = regexp.MustCompile(`^[ \t]*([-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?)[ \t]*`)
 
@@ -52,7 +59,7 @@ func newInputValue(input text.Text) awkValue {
 		return awkValue{Text: input}
 	}
 	number, _ := strconv.ParseFloat(match[1], 64) // the pattern admits only numbers
-	return awkValue{input, number, len(match[0]) == input.Len()}
+	return awkValue{Text: input, number: number, isNumeric: len(match[0]) == input.Len()}
 }
 
 func newStringValue(value text.Text) awkValue {
@@ -67,7 +74,7 @@ func (a *awkProgram) newNumber(number float64, operands ...text.Text) awkValue {
 	}
 	value, isReproducible := text.DeriveNumber(formatted, operands...)
 	a.RequireSupport(isReproducible && math.Abs(number) < exactIntegerLimit && formatted != "-0")
-	return awkValue{value, number, true}
+	return awkValue{Text: value, number: number, isNumeric: true, isComputed: true}
 }
 
 func (a *awkProgram) newBoolean(isTrue bool) awkValue {
@@ -77,7 +84,10 @@ func (a *awkProgram) newBoolean(isTrue bool) awkValue {
 	return a.newNumber(0)
 }
 
-func (v awkValue) isTrue() bool { return v.isNumeric && v.number != 0 || !v.isNumeric && v.Data != "" }
+func (a *awkProgram) isTrue(v awkValue) bool {
+	a.RequireSupport(!a.hasEditedNumber || !v.isNumeric || v.number != 0 || v.isComputed)
+	return v.isNumeric && v.number != 0 || !v.isNumeric && v.Data != ""
+}
 
 func (a *awkProgram) getColumn(index int) text.Text {
 	a.RequireSupport(index >= 0)
@@ -118,18 +128,12 @@ func runAwk(c *invocation) {
 }
 
 func (a *awkProgram) readRecords(_ text.Text, input *kernel.Reader) {
-	const memoryPerByte = 64 // each byte may separate a column
 	for line := range input.Lines {
-		if !a.GrowBuffer(&a.recordCapacity, memoryPerByte*line.Len()) {
+		if !a.GrowBuffer(&a.recordCapacity, awkMemoryPerByte*line.Len()) {
 			return
 		}
-		record := line.TrimRight("\n")
-		fields := record.SplitWords()
-		if a.separator != " " && record.Data != "" {
-			fields = record.Split(a.separator)
-		}
-		a.columns, a.jump = append([]text.Text{record}, fields...), ""
-		a.variables["NR"], a.variables["NF"] = a.newNumber(a.variables["NR"].number+1), a.newNumber(float64(len(fields)))
+		a.splitRecord(line.TrimRight("\n"))
+		a.variables["NR"], a.jump = a.newNumber(a.variables["NR"].number+1), ""
 		a.runRules("")
 		if a.jump == "exit" {
 			a.hasFatalError = true
@@ -138,9 +142,17 @@ func (a *awkProgram) readRecords(_ text.Text, input *kernel.Reader) {
 	}
 }
 
+func (a *awkProgram) splitRecord(record text.Text) {
+	fields := record.SplitWords()
+	if a.separator != " " && record.Data != "" {
+		fields = record.Split(a.separator)
+	}
+	a.columns, a.variables["NF"] = append([]text.Text{record}, fields...), a.newNumber(float64(len(fields)))
+}
+
 func (a *awkProgram) runRules(phase string) {
 	for _, rule := range a.rules {
-		if rule.phase == phase && a.jump == "" && a.SpendBudget(patternSizeLimit) && (rule.pattern == nil || rule.pattern().isTrue()) {
+		if rule.phase == phase && a.jump == "" && a.SpendBudget(patternSizeLimit) && (rule.pattern == nil || a.isTrue(rule.pattern())) {
 			rule.action()
 		}
 	}

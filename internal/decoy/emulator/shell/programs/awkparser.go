@@ -82,13 +82,15 @@ func (a *awkProgram) parseProgram() {
 }
 
 func (a *awkProgram) parseStatement() (statement func()) {
-	switch keyword := a.acceptToken("{", "if", "print", "printf", "next", "exit"); keyword {
+	switch keyword := a.acceptToken("{", "if", "print", "printf", "next", "exit", "sub", "gsub"); keyword {
 	case "{":
 		return a.parseBlock()
 	case "if":
 		return a.parseConditional()
 	case "print", "printf":
 		statement = a.parsePrint(keyword)
+	case "sub", "gsub":
+		statement = a.parseSubstitution(keyword)
 	case "next", "exit":
 		statement = func() { a.jump = keyword }
 	default:
@@ -119,7 +121,7 @@ func (a *awkProgram) parseConditional() func() {
 		alternative = a.parseStatement()
 	}
 	return func() {
-		if condition().isTrue() {
+		if a.isTrue(condition()) {
 			consequence()
 		} else {
 			alternative()
@@ -200,19 +202,23 @@ func (a *awkProgram) parseChain(parseOperand func() awkExpression, combine func(
 func (a *awkProgram) parseCondition() awkExpression {
 	combine := func(operator string, left, right awkExpression) awkExpression {
 		if operator == "&&" {
-			return func() awkValue { return a.newBoolean(left().isTrue() && right().isTrue()) }
+			return func() awkValue { return a.newBoolean(a.isTrue(left()) && a.isTrue(right())) }
 		}
-		return func() awkValue { return a.newBoolean(left().isTrue() || right().isTrue()) }
+		return func() awkValue { return a.newBoolean(a.isTrue(left()) || a.isTrue(right())) }
 	}
 	return a.parseChain(func() awkExpression { return a.parseChain(a.parseComparison, combine, "&&") }, combine, "||")
 }
 
-func (a *awkProgram) parseMatch(subject awkExpression, isNegated bool) awkExpression {
+func (a *awkProgram) parsePattern() compiledPattern {
 	var source string
 	a.expectToken("/")
 	source, a.source = a.cutDelimited(a.source, '/')
 	a.RequireSupport(!strings.Contains(strings.NewReplacer(`\/`, "", `\.`, "", `\t`, "").Replace(source), `\`))
-	pattern := a.compilePattern(strings.NewReplacer(`\/`, "/", `\t`, "\t").Replace(source), true, false)
+	return a.compilePattern(strings.NewReplacer(`\/`, "/", `\t`, "\t").Replace(source), true, false)
+}
+
+func (a *awkProgram) parseMatch(subject awkExpression, isNegated bool) awkExpression {
+	pattern := a.parsePattern()
 	return func() awkValue { return a.newBoolean((a.findMatches(pattern, subject().Text, 1) == nil) == isNegated) }
 }
 
@@ -231,6 +237,7 @@ func (a *awkProgram) parseComparison() awkExpression {
 		order := strings.Compare(first.Data, second.Data)
 		if first.isNumeric && second.isNumeric {
 			a.RequireSupport(len(first.Fields)+len(second.Fields) == 0) // a replay could take the other branch
+			a.RequireSupport(!a.hasEditedNumber || first.isComputed && second.isComputed)
 			order = cmp.Compare(first.number, second.number)
 		}
 		return a.newBoolean(strings.Contains(strings.Replace(operator, "!=", "<>", 1), "<=>"[order+1:order+2]))
@@ -280,7 +287,7 @@ func (a *awkProgram) parseOperand() awkExpression {
 	case token == "$":
 		return a.applyFunction(a.parseOperand(), func(index awkValue) awkValue { return newInputValue(a.getColumn(int(index.number))) })
 	case token == "!":
-		return a.applyFunction(a.parseOperand(), func(value awkValue) awkValue { return a.newBoolean(!value.isTrue()) })
+		return a.applyFunction(a.parseOperand(), func(value awkValue) awkValue { return a.newBoolean(!a.isTrue(value)) })
 	case err == nil:
 		return func() awkValue { return newStringValue(text.New(constant)) }
 	case awkLiteral.MatchString(token):

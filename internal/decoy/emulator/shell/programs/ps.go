@@ -215,6 +215,25 @@ func runPgrep(c *invocation) {
 	c.status = 1 - min(matchCount, 1)
 }
 
+// runPkill answers only if no process matches, when it is pgrep without output.
+func runPkill(c *invocation) {
+	runPgrep(c)
+	c.RequireSupport(c.status == 1)
+}
+
+// runKillall answers only for programs that are not running.
+func runKillall(c *invocation) {
+	const maxNameSize = 14 // A longer name may match a truncated one.
+	c.RequireSupport(len(c.operands) > 0)
+	runPidof(c)
+	for name := range c.visitOperands {
+		c.RequireSupport(name.Len() <= maxNameSize && !strings.Contains(name.Data, "/") && text.IsPrintable(name.Data))
+		if !c.hasOption("q") {
+			c.WriteStream(kernel.Stderr, text.Format("%s: no process found\n", name))
+		}
+	}
+}
+
 // runPidof answers only for a program that is not running.
 func runPidof(c *invocation) {
 	for name := range c.visitOperands {

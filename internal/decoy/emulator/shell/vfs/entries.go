@@ -3,6 +3,7 @@ package vfs
 import (
 	"cmp"
 	"errors"
+	"regexp"
 	"strings"
 	"syscall"
 
@@ -132,11 +133,24 @@ func (f *FileSystem) checkUnlink(node *Node) error {
 	if directory.Mode&Sticky != 0 && f.UID != 0 && f.UID != node.UID && f.UID != directory.UID {
 		return syscall.EPERM
 	}
-	if node.recorded != nil {
+	if node.recorded != nil && !f.isPlainHomeEntry(node) {
 		f.environment.MarkUnsupported() // it may be a mount point
 	}
 	return nil
 }
+
+// isPlainHomeEntry reports whether the recorded node is a directory inside a home directory, such
+// as .ssh, that is in one layer of an overlay and is no mount point.
+func (f *FileSystem) isPlainHomeEntry(node *Node) bool {
+	path := node.GetPath().Data
+	if !node.IsDirectory() || node.isMerged() || !homeEntry.MatchString(path) {
+		return false
+	}
+	mounts, isRecorded := f.environment.ReadRecorded("/proc/mounts")
+	return isRecorded && !strings.Contains(mounts.Data, " "+path)
+}
+
+var homeEntry = regexp.MustCompile(`^/(root|home/[\w.-]+)/[\w.-]+$`)
 
 func (f *FileSystem) checkRemove(node *Node) error {
 	if node.isRemoved {

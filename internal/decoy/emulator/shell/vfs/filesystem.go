@@ -3,6 +3,7 @@ package vfs
 import (
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -232,11 +233,23 @@ func (f *FileSystem) SetTimes(node *Node, accessTime, modTime time.Time) error {
 // interprets. The emulator cannot predict the effect of changing one.
 var systemPath = regexp.MustCompile(`^/(etc|usr|proc|sys|s?bin|lib\w*|var/spool|run/utmp)(/|$)|^/(root|home/[^/]+)/\.(bashrc|bash_(profile|log\w+)|profile|inputrc|hushlogin)$`)
 
+// isInLowerLayer reports whether a change of node would copy the directories above it to an overlay's
+// upper layer, which changes their attributes.
+func (f *FileSystem) isInLowerLayer(node *Node) bool {
+	return f.Root.isMerged() && (!node.GetParent().IsOnTmpfs() || node.IsDirectory() && !node.IsOnTmpfs())
+}
+
+// CanKeepFlags reports whether FS_IOC_SETFLAGS with the present flags of node succeeds, and changes only its change time.
+func (f *FileSystem) CanKeepFlags(node *Node) bool {
+	path := node.GetPath().Data + "/"
+	isOnDisk := !slices.ContainsFunc([]string{"/dev/", "/proc/", "/run/", "/sys/"}, func(prefix string) bool { return strings.HasPrefix(path, prefix) })
+	return isOnDisk && (node.IsDirectory() || node.HasType(TypeRegular)) && !node.IsReadOnly && (f.UID == 0 || f.UID == node.UID) &&
+		!f.isInLowerLayer(node) && !systemPath.MatchString(node.GetPath().Data)
+}
+
 func (f *FileSystem) reportChange(node *Node) {
 	f.environment.MarkPersistent()
-	// An overlay copies the directories above a changed file to its upper layer, which changes their attributes.
-	isInLowerLayer := f.Root.isMerged() && (!node.GetParent().IsOnTmpfs() || node.IsDirectory() && !node.IsOnTmpfs())
-	if isInLowerLayer && !f.AllowsCopyUp || systemPath.MatchString(node.GetPath().Data) {
+	if f.isInLowerLayer(node) && !f.AllowsCopyUp || systemPath.MatchString(node.GetPath().Data) {
 		f.environment.MarkUnsupported()
 	}
 }
