@@ -54,6 +54,8 @@ func (c *sshClient) runAction(ctx context.Context, action workload.Action, comma
 		// A decoy journals a script as its last line.
 		lastLine := command[strings.LastIndexByte(command, '\n')+1:]
 		return c.runCommand(lastLine, "bash", command+"\n")
+	case step.Forward != nil:
+		return c.forwardConnection(*step.Forward)
 	case step.Upload != nil:
 		return "", c.uploadFile(ctx, command, action.PayloadSize)
 	}

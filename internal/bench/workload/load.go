@@ -125,6 +125,8 @@ func (s *nominalSession) runAction(action Action) {
 		s.runExchange(Volume{CommandCount: 1, EscalationCount: 1})
 	case step.GetCommand() != "":
 		s.runExchange(Volume{CommandCount: 1})
+	case step.Forward != nil:
+		s.now += nominalExchangeTime
 	case step.Login != "":
 		s.runExchange(Volume{})
 	default:

@@ -26,18 +26,19 @@ const (
 
 // Step is one action of a script. Exactly one field from Exec to Repeat is set.
 type Step struct {
-	Exec   string                     `yaml:"exec"`
-	Shell  string                     `yaml:"shell"`
-	Script string                     `yaml:"script"`
-	Send   string                     `yaml:"send"`
-	Query  string                     `yaml:"query"`
-	PDU    string                     `yaml:"pdu"`
-	Login  string                     `yaml:"login"`
-	Upload *Transfer                  `yaml:"upload"`
-	Data   *Transfer                  `yaml:"data"`
-	Close  bool                       `yaml:"close"`
-	WaitMS *distribution.Distribution `yaml:"wait_ms"`
-	Repeat *distribution.Distribution `yaml:"repeat"`
+	Exec    string                     `yaml:"exec"`
+	Shell   string                     `yaml:"shell"`
+	Script  string                     `yaml:"script"`
+	Send    string                     `yaml:"send"`
+	Query   string                     `yaml:"query"`
+	PDU     string                     `yaml:"pdu"`
+	Login   string                     `yaml:"login"`
+	Upload  *Transfer                  `yaml:"upload"`
+	Data    *Transfer                  `yaml:"data"`
+	Forward *Forward                   `yaml:"forward"`
+	Close   bool                       `yaml:"close"`
+	WaitMS  *distribution.Distribution `yaml:"wait_ms"`
+	Repeat  *distribution.Distribution `yaml:"repeat"`
 
 	Steps    []*Step                    `yaml:"steps"`
 	KeyMS    *distribution.Distribution `yaml:"key_ms"`
@@ -58,6 +59,13 @@ type Step struct {
 type Transfer struct {
 	Path  string                    `yaml:"path"`
 	Bytes distribution.Distribution `yaml:"bytes"`
+}
+
+// Forward is the argument of a forward step. Both values are templates.
+type Forward struct {
+	// To is HOST:PORT.
+	To   string `yaml:"to"`
+	Send string `yaml:"send"`
 }
 
 // GetCommand returns the template of the step's command, or "" if the step is

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 )
 
 var allProtocols = []string{SSH, SMTP, Postgres, MySQL, Modbus}
+
+var reservedDestination = regexp.MustCompile(`^(?:[\w.{}-]+\.example\.test|192\.0\.2\.\d{1,3}):\d{1,5}$`)
 
 // validate checks the decoded file and fills in defaults and step indexes.
 func (w *Workload) validate() error {
@@ -139,8 +142,10 @@ func (v *scriptValidator) validateStep(step *Step, isInLoop bool) error {
 		return errors.New("connection does not apply to repeat and wait_ms")
 	case step.KeyMS != nil && step.Shell == "":
 		return errors.New("key_ms applies only to shell steps")
-	case step.Expect != "" && !isCommand && step.Data == nil:
-		return errors.New("expect applies only to commands and data steps")
+	case step.Expect != "" && !isCommand && step.Data == nil && step.Forward == nil:
+		return errors.New("expect applies only to commands, data steps and forward steps")
+	case step.Forward != nil && !reservedDestination.MatchString(step.Forward.To):
+		return fmt.Errorf("forward.to is %q, expected HOST:PORT under example.test or in 192.0.2.0/24", step.Forward.To)
 	}
 	v.hasEscalated = v.hasEscalated || step.Escalate
 	step.Index = len(v.script.FlatSteps)
@@ -166,6 +171,7 @@ func validateAction(step *Step, protocol string) error {
 		{"login", step.Login != "", []string{SSH, Postgres, MySQL}},
 		{"upload", step.Upload != nil, []string{SSH}},
 		{"data", step.Data != nil, []string{SMTP}},
+		{"forward", step.Forward != nil, []string{SSH}},
 		{"close", step.Close, allProtocols},
 		{"wait_ms", step.WaitMS != nil, allProtocols},
 		{"repeat", step.Repeat != nil, allProtocols},
@@ -202,6 +208,9 @@ func (v *scriptValidator) validateVariables(step *Step) error {
 	ExpandVariables(step.GetCommand(), lookup)
 	if step.Upload != nil {
 		ExpandVariables(step.Upload.Path, lookup)
+	}
+	if step.Forward != nil {
+		ExpandVariables(step.Forward.To+step.Forward.Send, lookup)
 	}
 	expect, err := CompilePattern(ExpandVariables(step.Expect, lookup))
 	if err != nil {

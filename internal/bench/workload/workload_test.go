@@ -133,6 +133,7 @@ func TestMarksAgreeWithRulesInShippedWorkloads(t *testing.T) {
 func TestParseNamesTheMistake(t *testing.T) {
 	const header = "version: 1\nduration_s: 1\ntimeout_ms: 1\ndecoys: {cheap: {ssh: 1}}\nscripts:\n  probe:\n    protocol: ssh\n    steps: "
 	for steps, expected := range map[string]string{
+		"[{forward: {to: 'localhost:80'}}]":                     "forward.to",
 		"[{exec: id, connection: second}]":                      "return_ttl_s",
 		"[{exec: id, reads_state: true}]":                       "have an expect",
 		"[{wait_ms: 1, connection: second}]":                    "does not apply to repeat and wait_ms",
