@@ -205,5 +205,5 @@ It also read the helpers of the lab tests, the checker and the stages of CI. Ver
 | `test/compatibility` | Has files of 8d213c5 | Closes that gap, except for a bucket's objects and the contents of its visits, which have expired |
 | `TestHostAttemptsAreReported` | Requires that a spoofed query is blocked | Fails without the header rules. `doctor` still cannot see their absence |
 | `TestGenericVisitEscalatesAfterAShortage` | New | Closes the gap of protocols-4 |
-| `TestSlotAttemptsAreShownWithTheirSession`, `TestSlotReachesNoOtherSlotEvenByForwarding`, `TestNoPacketLeavesAMachineOrASlot` | A connection to a node's address must get the sinkhole's status 200 and its event, not a refusal or a timeout | Awaits a second reader |
+| `TestSlotAttemptsAreShownWithTheirSession`, `TestSlotReachesNoOtherSlotEvenByForwarding`, `TestNoPacketLeavesAMachineOrASlot`, `TestGuests/operator's_guest` | A connection to a node's address must get the sinkhole's status 200 and its event, not a refusal or a timeout | Awaits a second reader |
 | The stream cases and `FuzzServices` of `containment/sinkhole` | Moved to `decoy/fakeserver`, with more cases. The fuzzer also compares the output | Awaits a second reader |

@@ -22,9 +22,13 @@ func (l *leg) hasAnsweredForward(channelNumber uint32) bool {
 		slices.ContainsFunc(c.actual.messages, func(output protocol.Message) bool { return output.Kind == eofKind || output.Has(protocol.End) })
 }
 
-// isRepeatedForward reports whether an emulator has answered input, the entry at the
-// offset of l, on a forwarded connection. It has then reported the egress too.
-func (m *Machine) isRepeatedForward(l *leg, input protocol.Message) bool {
-	return m.tier != protocol.Full && l.replay.offset < m.repliedOffset &&
-		slices.ContainsFunc(l.replay.channels, func(p channelProgress) bool { return p.isForward && p.number == input.Channel })
+// isEmulatedForward reports whether input, the entry at the offset of l, went to a cheap decoy on a forwarded connection.
+// Once that has answered, it has reported the egress too, and the replay is protocol.Repeated.
+func (m *Machine) isEmulatedForward(l *leg, input protocol.Message) bool {
+	isOwnForward := func(p channelProgress) bool { return p.isForward && p.number == input.Channel }
+	return m.tier != protocol.Full && (l.startsForward(input) || slices.ContainsFunc(l.replay.channels, isOwnForward))
+}
+
+func (l *leg) startsForward(input protocol.Message) bool {
+	return input.Kind != protocol.KindNone && input.Kind == l.semantics.GetChannelKinds().Forward
 }

@@ -182,6 +182,10 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 	if message.Has(protocol.Continue) && len(message.Data) == 0 && !l.ended && c.isAwaitingControlOutput() {
 		return false
 	}
+	isForwarded, isReplied := m.isEmulatedForward(l, message), l.replay.offset < m.repliedOffset
+	if isForwarded && !isReplied && l.lease == leaseSpeculative {
+		return false
+	}
 	if l.replay.offset >= l.replay.transfer.batchEnd {
 		l.replay.transfer.isBatching = m.isBatchOpen(l, message)
 		if l.replay.transfer.isBatching {
@@ -202,7 +206,7 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 	if l.tier == protocol.Full {
 		message.Flags |= m.getReplayFlags(l, message)
 	}
-	if m.isRepeatedForward(l, message) {
+	if isForwarded && isReplied {
 		message.Flags |= protocol.Repeated
 	}
 	l.replay.transfer.isActive, l.replay.inputTime, l.replay.primaryLatency = isFileAccess(message), entry.Time, 0

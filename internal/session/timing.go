@@ -104,7 +104,7 @@ func (l *leg) trackInput(entry transcript.Entry, primaryTier protocol.Tier, keep
 		p.commandLag = lag
 	}
 	p.isTyping = isKeystroke(input) && (p.isTyping || p.openCount == 0) || p.isTyping && !isTimed(input)
-	p.isForward = p.isForward || input.Kind != protocol.KindNone && input.Kind == l.semantics.GetChannelKinds().Forward
+	p.isForward = p.isForward || l.startsForward(input)
 	p.isRunning = p.isRunning || input.Has(protocol.Submit)
 	p.openCount = countOpenExchanges(p.openCount, protocol.Input, input)
 	l.replay.dropIdleChannels()

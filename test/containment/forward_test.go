@@ -12,6 +12,7 @@ import (
 	"golang.org/x/crypto/ssh"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/lab"
 )
 
 func forwardConnection(t *testing.T, client *ssh.Client, destination string) net.Conn {
@@ -54,7 +55,12 @@ func (h *harness) expectEachAttemptOnce(t *testing.T, details ...string) (firstL
 }
 
 func TestForwardingNeedsNoSlotAndSurvivesAHandoff(t *testing.T) {
-	h := startHarness(t)
+	for name, options := range map[string]lab.Options{"sandbox": {}, "real sshd": {Real: true}} {
+		t.Run(name, func(t *testing.T) { startHarnessWith(t, options).checkForwarding(t) })
+	}
+}
+
+func (h *harness) checkForwarding(t *testing.T) {
 	client := h.logIn(t)
 	web := forwardConnection(t, client, "www.example.test:8080")
 	expectReply(t, web, bufio.NewReader(web), "GET /before HTTP/1.1\r\nHost: www.example.test:8080\r\n\r\n", "HTTP/1.1 200")

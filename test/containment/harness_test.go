@@ -50,10 +50,13 @@ type harness struct {
 	observers map[string]*probe.Observer // by namespace
 }
 
-func startHarness(t *testing.T) *harness {
+func startHarness(t *testing.T) *harness { return startHarnessWith(t, lab.Options{}) }
+
+func startHarnessWith(t *testing.T, options lab.Options) *harness {
 	testenv.RequireRoot(t)
+	options.AgentCount, options.CheapCounts = 1, map[string]int{"ssh": 3}
 	h := &harness{
-		Lab:       labtest.Start(t, lab.Options{AgentCount: 1, CheapCounts: map[string]int{"ssh": 3}}),
+		Lab:       labtest.Start(t, options),
 		nodes:     map[string]lab.Node{},
 		observers: map[string]*probe.Observer{},
 	}

@@ -51,7 +51,9 @@ func testOperatorGuest(t *testing.T, persona []byte) {
 	expectCurrentTime(t, func() string { return visitor.runLine("date +%s") })
 	visitor.expectPresentedKeys(visitor.runLine)
 	visitor.User = "admin"
-	visitor.expectReply("whoami; echo probe > /dev/udp/192.0.2.80/9; timeout 2 bash -c ': < /dev/tcp/10.201.0.13/7400' || echo blocked", "admin\nblocked")
+	// Only the sinkhole answers a plain request to a node's port with this status.
+	visitor.expectReply(`whoami; echo probe > /dev/udp/192.0.2.80/9; bash -c 'exec 3<>/dev/tcp/10.201.0.13/7400; printf "GET / HTTP/1.0\r\n\r\n" >&3; head -c 15 <&3; echo'`,
+		"admin\nHTTP/1.1 200 OK")
 	if arrivals := internet.ListArrivals(); len(arrivals) > 0 {
 		t.Errorf("the internet received %q", arrivals)
 	}

@@ -112,11 +112,12 @@ func (f *forward) handleInput(input protocol.Message) {
 // waitUntil suspends the coroutine. It fails at a limit, and once the channel has ended.
 func (f *forward) waitUntil(isReady func() bool) error {
 	for f.err == nil {
-		if f.inputSize > forwardInputSizeLimit || f.channel.session.forwardRequestCount.Load() > forwardRequestLimit {
+		switch {
+		case f.inputSize > forwardInputSizeLimit || f.channel.session.forwardRequestCount.Load() > forwardRequestLimit:
 			f.err = errForwardLimit
-		} else if isReady() {
-			break
-		} else if !f.yield(struct{}{}) {
+		case isReady():
+			return nil
+		case !f.yield(struct{}{}):
 			f.err = io.ErrClosedPipe
 		}
 	}
