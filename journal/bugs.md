@@ -39,9 +39,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [archives-1](bugs/archives-1.md) | a snapshot interrupts system calls |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
-| [journal-7](bugs/journal-7.md) | a paused proxy's sessions stall for 30 s |  |
 | [journal-8](bugs/journal-8.md) | a hung server is not detected |  |
-| [journal-18](bugs/journal-18.md) | a second silent capture machine prevents a takeover |  |
 | [journal-28](bugs/journal-28.md) | some state passes between visits |  |
 | [journal-32](bugs/journal-32.md) | a substring shows the machine's own name |  |
 | [journal-46](bugs/journal-46.md) | undiagnosed timeouts at peak load |  |
@@ -50,7 +48,6 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [journal-63](bugs/journal-63.md) | `stat` shows a replay's change and birth times |  |
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
 | [overload-1](bugs/overload-1.md) | an admitted upload hangs on an overloaded machine |  |
-| [public-4](bugs/public-4.md) | the sinkhole refuses all but three ports |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
 | [spec-19](bugs/spec-19.md) | the overlay cannot rename a directory of the image |  |
 
@@ -294,6 +291,8 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [journal-37](bugs/journal-37.md) | a script with an identifier and over 1 MiB of output is not handed off |  |
 | [journal-38](bugs/journal-38.md) | full hosts with different kernels made handoffs fail |  |
 | [journal-9](bugs/journal-9.md) | sessions stall for 30 s when a full host is paused or loses power |  |
+| [journal-7](bugs/journal-7.md) | a paused proxy's sessions stall for 30 s |  |
+| [journal-18](bugs/journal-18.md) | a second silent capture machine prevents a takeover |  |
 | [journal-40](bugs/journal-40.md) | evidence other than input can be lost |  |
 | [journal-41](bugs/journal-41.md) | a SACK block acknowledged bytes that were not logged |  |
 | [journal-42](bugs/journal-42.md) | raising a decoy's `session_limit` ended its sessions |  |
@@ -388,6 +387,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [protocols-12](bugs/protocols-12.md) | the SMTP emulator judged some messages differently from Postfix |  |
 | [public-3](bugs/public-3.md) | `cowrie.session.file_download` lacks `url` |  |
 | [public-1](bugs/public-1.md) | a write to /sys shows a read-only mount |  |
+| [public-4](bugs/public-4.md) | the sinkhole refused all but three ports |  |
 | [public-2](bugs/public-2.md) | a default lab shows its host's kernel |  |
 | [public-5](bugs/public-5.md) | a generic reply has the decoy's link address |  |
 | [public-6](bugs/public-6.md) | eth0 has carried no packet |  |

@@ -18,6 +18,7 @@ import (
 	"decoysplice/internal/capture/replica"
 	"decoysplice/internal/capture/store"
 	"decoysplice/internal/capture/transport"
+	"decoysplice/internal/cluster/arbiter"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/pki"
 )
@@ -51,7 +52,8 @@ type Node struct {
 	statuses             *transport.StatusClient // set by Serve
 	incarnation          uint64
 	auditor              auditor
-	fences               *fenceTable
+	revocations          peerRevocations
+	arbiter              *arbiter.Server
 	ring                 atomic.Pointer[replica.Ring]
 	// storage is nil before SetStorage, and adopted before the first adoption.
 	storage             atomic.Pointer[storageSettings]
@@ -107,11 +109,11 @@ func Open(options Options) (*Node, error) {
 		censusWarnings:   rate.Sometimes{Interval: warningInterval},
 		adoptionRequests: make(chan struct{}, 1),
 		scrubRequests:    make(chan struct{}, 1),
-		fences:           newFenceTable(opened.LoadFences()),
+		arbiter:          arbiter.NewServer(),
+		revocations:      peerRevocations{firstRound: make(chan struct{})},
 		incarnation:      rand.Uint64(),
 		auditor:          auditor{requests: make(chan struct{}, 1), manifest: manifest, isSaved: true},
 	}
-	n.fences.diskVersion.Store(new(opened.LoadDiskVersion()))
 	n.auditor.manifest.Expected.AddSet(opened.GetInventory())
 	n.auditor.requestAudit()
 	n.limits.Store(&options.Self)
@@ -142,8 +144,7 @@ func (n *Node) Serve(ctx context.Context, listener net.Listener) {
 	n.statuses = transport.NewStatusClient(ctx, n.clientTLS)
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
-	goroutines.Go(func() { n.recoverFences(ctx) })
-	goroutines.Go(func() { n.advanceDiskVersionPeriodically(ctx) })
+	goroutines.Go(func() { n.collectRevocations(ctx) })
 	goroutines.Go(func() { newRepairer(n).run(ctx) })
 	goroutines.Go(func() { n.trackCatchUp(ctx) })
 	goroutines.Go(func() { n.announceBatches(ctx) })

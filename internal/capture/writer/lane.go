@@ -54,6 +54,9 @@ type lane struct {
 	mutex sync.Mutex
 	// queue holds the batches that are not yet submitted. All but the last are full.
 	queue []*batch
+	// unfinishedNumbers has those of the batches that are not durable, in order.
+	unfinishedNumbers []uint64
+	batchCount        uint64
 
 	// stateMutex guards the rest. It is taken before the mutex of a stream.
 	stateMutex sync.Mutex
@@ -65,9 +68,7 @@ type lane struct {
 	links         map[string]*link
 	nextIDs       map[[replica.CopyCount]string]record.BatchID
 	durableIDs    record.BatchSet
-	// The lane has used seriesCount consecutive series from firstSeries on.
-	firstSeries uint64
-	seriesCount atomic.Uint64
+	nextSeries    uint64
 }
 
 func newLane(ctx context.Context, writer *Writer, id record.Lane) *lane {
@@ -81,7 +82,7 @@ func newLane(ctx context.Context, writer *Writer, id record.Lane) *lane {
 		links:   make(map[string]*link),
 		nextIDs: make(map[[replica.CopyCount]string]record.BatchID),
 
-		firstSeries: rand.Uint64(),
+		nextSeries: rand.Uint64(),
 	}
 	l.tracker = replica.NewTracker(l, replica.Options{Machine: writer.machine, IsInteractive: id == record.Interactive, KeepsNodes: writer.keepsNodes})
 	return l
@@ -161,9 +162,6 @@ func (l *lane) advanceLocked() {
 // open batch must be flushed, or zero if only an event can make one ready.
 func (l *lane) submitBatches(now time.Time) time.Time {
 	for l.tracker.Available() {
-		if l.writer.isHeld() {
-			return now.Add(holdPollInterval)
-		}
 		ready, deadline := l.takeReadyBatch(now)
 		if ready == nil {
 			return deadline
@@ -220,7 +218,8 @@ func (l *lane) Seal(sealed *batch, nodes [replica.CopyCount]string) {
 	}
 	id, ok := l.nextIDs[nodes]
 	if !ok {
-		id.Series = l.firstSeries + l.seriesCount.Add(1) - 1
+		id.Series = l.nextSeries
+		l.nextSeries++
 	}
 	sealed.data.Seal(id)
 	id.Number++
@@ -241,9 +240,12 @@ func (l *lane) Complete(durable *batch) {
 		latency := min(time.Since(durable.submitTime), maxLatencySample).Microseconds()
 		l.writer.squaredLatencySum.Add(latency * latency)
 	}
+	l.mutex.Lock()
+	l.unfinishedNumbers = slices.DeleteFunc(l.unfinishedNumbers, func(number uint64) bool { return number == durable.number })
+	l.mutex.Unlock()
 	l.writer.reportDurable(len(durable.data))
 	for _, stream := range durable.streams {
-		l.writer.completeUnlessFenced(stream, durable)
+		stream.completeBatch(durable)
 	}
 	if durable.completion != nil {
 		close(durable.completion)

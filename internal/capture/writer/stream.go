@@ -24,10 +24,9 @@ const (
 // methods copy their argument, never block, and return the record's sequence
 // number. A record is sent at once only if a caller awaits it or a later one.
 type Stream struct {
-	writer   *Writer
-	id       record.SessionID
-	epoch    uint16
-	openTime time.Time
+	writer *Writer
+	id     record.SessionID
+	epoch  uint16
 
 	// mutex guards the rest. It is taken before a lane's mutex.
 	mutex        sync.Mutex
@@ -45,6 +44,7 @@ type Stream struct {
 	// source is nil before a Connect event and after Close.
 	source *source
 	window wireWindow
+	recent recentRecords
 
 	unchargedOutputBytes int
 	outputResumeTime     time.Time
@@ -64,7 +64,7 @@ type waiter struct {
 
 // OpenStream starts the log of the session id. Each id is opened only once.
 func (w *Writer) OpenStream(id record.SessionID) *Stream {
-	return &Stream{writer: w, id: id, openTime: time.Now()}
+	return &Stream{writer: w, id: id}
 }
 
 // AppendWire appends bytes as they were received from the attacker.
@@ -131,7 +131,10 @@ func (s *Stream) AppendEvent(details event.Event) uint64 {
 }
 
 func (s *Stream) appendLocked(recordType record.Type, payload, suffix []byte) {
-	now := time.Now()
+	s.appendAtLocked(time.Now(), recordType, payload, suffix)
+}
+
+func (s *Stream) appendAtLocked(now time.Time, recordType record.Type, payload, suffix []byte) {
 	size := record.HeaderSize + len(payload) + len(suffix)
 	s.lastSequence++
 	s.pendingBytes += size
@@ -145,6 +148,7 @@ func (s *Stream) appendLocked(recordType record.Type, payload, suffix []byte) {
 	}
 	entry := record.Record{Session: s.id, Sequence: s.lastSequence, Epoch: s.epoch, Time: now, Type: recordType, Payload: payload}
 	target := s.writer.lanes[s.selectLaneLocked(recordType, size, now)].appendRecord(s, entry, suffix)
+	s.recent.addRecord(entry, suffix, target.lane.id)
 	if index := s.findPendingLocked(target); index >= 0 {
 		s.pending[index].byteCount += size
 		return
@@ -290,6 +294,7 @@ func (s *Stream) completeBatch(durable *batch) {
 	index := s.findPendingLocked(durable)
 	s.pendingBytes -= s.pending[index].byteCount
 	s.pending = slices.Delete(s.pending, index, index+1)
+	s.recent.discardRecords(s.isDurableLocked)
 	s.dispatchLocked()
 }
 

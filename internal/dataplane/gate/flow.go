@@ -22,6 +22,8 @@ type flow struct {
 	socket                                  syscall.RawConn
 	// conn is nil for a rejected or closed connection. The gate's mutex guards it.
 	conn *Conn
+	// isRestored holds all segments until the first advanceWatermark.
+	isRestored bool
 	// earlySegments arrived out of order before the accept.
 	earlySegments []rawtcp.Segment
 	// dataWatermark follows the last durable byte. watermark also covers the
@@ -29,7 +31,7 @@ type flow struct {
 	dataWatermark, watermark atomic.Uint32
 	// hasHeld lets advanceWatermark skip the mutex, which is held while sending.
 	hasHeld atomic.Bool
-	// pendingReplyCount counts the callers of Conn.WriteAfter that will release segments.
+	// pendingReplyCount counts the callers of Conn.ExpectWrite that will release segments.
 	pendingReplyCount atomic.Int32
 	isReleaseQueued   atomic.Bool
 

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/cpu"
@@ -36,6 +37,7 @@ type Parameters struct {
 	HasTimestamps, HasSACK, HasECN bool
 	// MaxPayloadSize is the limit for a segment to the peer that has no SACK option.
 	MaxPayloadSize int
+	RoundTrip      time.Duration
 }
 
 // GetParameters returns the parameters of the TCP socket fd.
@@ -51,25 +53,26 @@ func GetParameters(fd int) (Parameters, error) {
 		scales = scales<<4 | scales>>4
 	}
 	return Parameters{
-		LocalScale: scales >> 4, PeerScale: scales & 0xf, MaxPayloadSize: int(info.Snd_mss),
+		LocalScale: scales >> 4, PeerScale: scales & 0xf, MaxPayloadSize: int(info.Snd_mss), RoundTrip: time.Duration(info.Rtt) * time.Microsecond,
 		HasTimestamps: info.Options&timestampsBit != 0, HasSACK: info.Options&sackBit != 0, HasECN: info.Options&ecnBit != 0,
 	}, nil
 }
 
-// GetFirstSequences returns the sequence numbers of the first byte that has not been
-// written to fd, and of the first that tcpi_bytes_received counts. It needs CAP_NET_ADMIN.
-func GetFirstSequences(fd int) (send, receive uint32, err error) {
-	s := repairSocket{fd: fd}
+// ReadFirstState returns the state of fd without its clock. The sequence numbers are those of the first byte
+// that has not been written, and of the first that tcpi_bytes_received counts. It needs CAP_NET_ADMIN.
+func ReadFirstState(fd int, tuple Tuple) (State, error) {
+	parameters, err := GetParameters(fd)
+	s := repairSocket{fd: fd, err: err}
 	s.setOption(unix.TCP_REPAIR, unix.TCP_REPAIR_ON)
-	send = s.getSequence(sendQueue)
+	state := State{Tuple: tuple, Parameters: parameters, PeerMSS: int(s.getOption(unix.TCP_MAXSEG)), SendSequence: s.getSequence(sendQueue)}
 	// The sequence number belongs to a count that is equal before and after it.
 	// The receive window bounds the number of attempts.
 	for receivedCount, isStable := uint64(0), false; !isStable && s.err == nil; {
-		receive = s.getSequence(receiveQueue) - uint32(receivedCount)
+		state.ReceiveSequence = s.getSequence(receiveQueue) - uint32(receivedCount)
 		info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
 		s.addError(unix.TCP_INFO, err)
 		receivedCount, isStable = info.Bytes_received, info.Bytes_received == receivedCount
 	}
 	s.setOption(unix.TCP_REPAIR, unix.TCP_REPAIR_OFF_NO_WP)
-	return send, receive, s.err
+	return state, s.err
 }

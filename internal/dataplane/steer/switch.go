@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/cluster/arbiter"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/flowtable"
@@ -44,6 +46,7 @@ type flowSwitch struct {
 	reconcileRequests chan struct{}
 	// routeMutex guards all of tunnel but its table.
 	routeMutex sync.Mutex
+	hold       packetHold
 
 	// mutex guards the tunnel's table, the flows' marks and the fields below.
 	mutex            sync.Mutex
@@ -100,10 +103,15 @@ func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credent
 		return err
 	}
 	defer resetQueue.Close()
+	holdQueue, err := rawtcp.OpenQueue(holdQueueNumber, math.MaxUint16, s.hold.addPacket)
+	if err != nil {
+		return err
+	}
+	defer holdQueue.Close()
 	s.registerMetrics(metrics)
 
 	GetFlows.Handle(mux, s.getFlows)
-	FindSuccessor.Handle(mux, s.findSuccessor)
+	arbiter.NewServer().Handle(mux)
 	ClaimFlows.Handle(mux, s.claimFlows)
 	GetHealth.Handle(mux, func(_ context.Context, _, proxyName string) (flowtable.Health, error) {
 		if installed := s.installed.Load(); installed != nil {
@@ -159,7 +167,8 @@ func (s *flowSwitch) runTick(ctx context.Context) error {
 	if s.installed.Load() == nil {
 		return err
 	}
-	s.ruleErr.Set(errors.Join(err, s.tunnel.table.RestoreRules()))
+	holdErr := s.hold.setSuspects(s.tunnel.table, listPeers(slices.Concat(observed.suspects, s.fencedProxies)))
+	s.ruleErr.Set(errors.Join(err, holdErr, s.tunnel.table.RestoreRules()))
 	if !wasInstalled {
 		observed.losses = s.fencedProxies
 	}

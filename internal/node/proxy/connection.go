@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -45,8 +44,8 @@ type connection struct {
 	isDormant atomic.Bool
 	// hasMoved is set if another proxy owns the session and its log.
 	hasMoved atomic.Bool
-	// keepsSlot makes the end of the session suspend its leases of full machines.
-	keepsSlot atomic.Bool
+	// keepsLeases makes the end of the session suspend its leases.
+	keepsLeases atomic.Bool
 	// relay is set once the handshake is over.
 	relay atomic.Pointer[relay]
 }
@@ -79,7 +78,7 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 // newConnection returns a connection without a gate. The caller must call releaseLog.
 func (s *server) newConnection(ctx context.Context, current *settings, socket *net.TCPConn, binding protocol.Binding, log *writer.Stream) *connection {
 	c := &connection{server: s, tcp: socket, settings: current, binding: binding, profile: current.profiles[binding.Persona], adapter: current.adapters[binding.Protocol]}
-	c.arrivalTime = time.Now()
+	c.arrivalTime, c.socket.queue.changed.L = time.Now(), &c.socket.queue.mutex
 	c.socket.log, c.socket.waitSeconds = log, s.metrics.captureWait
 	c.socket.ctx, c.socket.cancel = context.WithCancelCause(context.WithoutCancel(ctx)) // trackConnection ends it.
 	c.socket.capacityContext, c.socket.cancelCapacityWait = context.WithCancelCause(c.socket.ctx)
@@ -91,13 +90,10 @@ func (c *connection) releaseLog() {
 	c.socket.log.Close()
 }
 
-// trackConnection lets the server abort the session, as it does when ctx ends,
+// trackConnection lets the server move or abort the session, as it does when ctx ends,
 // until the result is called.
 func (c *connection) trackConnection(ctx context.Context) (untrack func()) {
-	stop := context.AfterFunc(ctx, func() {
-		c.confirmOwnership()
-		c.abortSession(errors.New("proxy stopped"))
-	})
+	stop := context.AfterFunc(ctx, c.handleStop)
 	c.server.connections.Store(c, nil)
 	return func() {
 		c.trackClosedSocket()
@@ -156,7 +152,7 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 func (c *connection) runRelay(r *relay) (reason string) {
 	c.relay.Store(r)
 	c.handleVisitChange()
-	c.server.addRelay(r)
+	c.server.relays.Store(c.binding.SessionID, r)
 	defer c.server.relays.Delete(c.binding.SessionID)
 	return r.run()
 }
@@ -174,7 +170,7 @@ func (c *connection) abortSession(cause error) {
 	if r := c.relay.Load(); r != nil {
 		r.abort(cause.Error())
 	}
-	c.socket.Close()
+	c.socket.closeAtOnce()
 }
 
 // reportPanic logs a recovered panic, which ends only its own session, and

@@ -24,6 +24,7 @@ import (
 	"decoysplice/internal/node/proxy/pool"
 	"decoysplice/internal/node/proxy/pressure"
 	"decoysplice/internal/node/proxy/slotarchive"
+	"decoysplice/internal/node/proxy/standby"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/session/forecast"
 	"decoysplice/internal/session/transcript"
@@ -46,8 +47,11 @@ type server struct {
 	identities    *persona.Identities
 	scheduler     *hrtimer.Scheduler
 	// workers has at most one queued task for each leg and each outbox.
-	workers     workers.Pool
-	moves       moves
+	workers workers.Pool
+	moves   moves
+	// copyQueues has one for short transcripts and one for long ones.
+	copyQueues  [2]copyQueue
+	standbys    *standby.Node
 	admission   admission
 	pressure    pressure.Controller
 	work        workLimiter

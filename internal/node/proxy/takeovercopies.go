@@ -2,42 +2,66 @@ package proxy
 
 import (
 	"log/slog"
+	"sync"
+	"time"
 
 	"decoysplice/internal/capture/record"
+	"decoysplice/internal/node/proxy/standby"
 )
 
-// largeLogSize is the size of a transcript whose session must not delay the others' repair.
-const largeLogSize = 256 << 10
+const (
+	// largeLogSize is the size of a transcript whose session must not delay the others' repair.
+	largeLogSize = 256 << 10
+	// copyTimeout ends the wait while two capture machines are silent. The background repair makes the copies then.
+	copyTimeout = 3 * time.Second
+)
 
-// restoreCopies gives the candidates' earlier records a second copy, if one was lost with their
-// proxy's machine. It closes each one's channel afterwards.
-func (t *takeover) restoreCopies() map[*relay]<-chan struct{} {
-	groups := []struct {
-		sessions []record.SessionID
-		done     chan struct{}
-	}{{done: make(chan struct{})}, {done: make(chan struct{})}}
-	completions := map[*relay]<-chan struct{}{}
-	for r, state := range t.candidates {
-		group := &groups[min(state.transcriptSize/largeLogSize, 1)]
-		group.sessions, completions[r] = append(group.sessions, r.getSessionID()), group.done
-	}
-	go func() {
-		for _, group := range groups {
-			if err := t.capture.ReplicateSessions(t.moves.ctx, t.settings.Load().deployment.Captures, group.sessions); err != nil {
-				slog.Warn("sessions continue without the copies on several capture machines", "error", err)
-			}
-			close(group.done)
-		}
-	}()
-	return completions
+// copyQueue collects the sessions for the next request to the capture nodes while one is under way.
+type copyQueue struct {
+	mutex    sync.Mutex
+	sessions []record.SessionID
+	done     chan struct{}
+	// requestMutex is held during a request.
+	requestMutex sync.Mutex
 }
 
-// waitForCopies counts as a wait for the log, and so has the same timeouts.
+// restoreCopies gives the earlier records of a session a second copy, if one was lost with its
+// proxy's machine. It closes the result afterwards.
+func (s *server) restoreCopies(a *restoredSession) <-chan struct{} {
+	if a.adoption.Cause == standby.CauseDrain {
+		return nil
+	}
+	q := &s.copyQueues[min(a.state.transcriptSize/largeLogSize, 1)]
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.sessions = append(q.sessions, a.getSessionID()); len(q.sessions) == 1 {
+		q.done = make(chan struct{})
+		go s.requestCopies(q)
+	}
+	return q.done
+}
+
+func (s *server) requestCopies(q *copyQueue) {
+	q.requestMutex.Lock()
+	defer q.requestMutex.Unlock()
+	q.mutex.Lock()
+	sessions, done := q.sessions, q.done
+	q.sessions = nil
+	q.mutex.Unlock()
+	defer close(done)
+	if err := s.capture.ReplicateSessions(s.moves.ctx, s.settings.Load().deployment.Captures, sessions); err != nil {
+		slog.Warn("sessions continue without the copies on several capture machines", "error", err)
+	}
+}
+
+// waitForCopies takes a result of restoreCopies.
 func (c *capturedConn) waitForCopies(restored <-chan struct{}) {
-	c.barrierWait.beginWait()
-	defer c.barrierWait.endWait()
+	if restored == nil {
+		return
+	}
 	select {
 	case <-restored:
+	case <-time.After(copyTimeout):
 	case <-c.ctx.Done():
 	}
 }
