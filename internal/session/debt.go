@@ -23,6 +23,8 @@ const (
 	paymentStep = 1500 * time.Microsecond
 	// pasteTimeout is how long a pasted line waits for its Enter key, which saves the slot a wakeup.
 	pasteTimeout = 10 * time.Millisecond
+	// burstTimeout is how long a running follower leaves a debt within triggerSlack. Most of a short command's cost is the slot's wakeup.
+	burstTimeout = 60 * time.Millisecond
 	// slowReplyTime is added to the idle timeout of a session that waits for a reply.
 	slowReplyTime = 100 * time.Millisecond
 	// Under overload no handoff is unnoticed, and debts grow with the latencies. A replay then starts
@@ -134,6 +136,9 @@ func (d *debtState) advanceDue(activityTime time.Duration, isAnswered bool) {
 		idleTime := d.replyTime + d.allowance.IdleTimeout
 		if d.pasteTime > 0 {
 			idleTime = d.pasteTime + pasteTimeout
+		}
+		if d.due > 0 && d.total-d.due <= triggerSlack && allowance > 0 {
+			idleTime = max(idleTime, d.replyTime+burstTimeout)
 		}
 		if !isAnswered {
 			idleTime = activityTime + d.allowance.IdleTimeout + slowReplyTime

@@ -43,6 +43,21 @@ func TestReplayStartsWhenTheSessionStaysAfterItsLastCommand(t *testing.T) {
 	h.expectEffects("claim 1", "send 1 survey")
 }
 
+func TestShortCommandsAreReplayedInBursts(t *testing.T) {
+	h := newDeferringHarness(t)
+	h.runExchange("last", "a")
+	h.advanceClock(testIdleTimeout)
+	h.openLeg(1)
+	h.sendReply(1, "a")
+	h.expectEffects("open 1 full", "send 1 last")
+	h.runExchange("last", "b")
+	h.advanceClock(burstTimeout - 1)
+	h.runExchange("last", "c")
+	h.advanceClock(testIdleTimeout)
+	h.sendReply(1, "b")
+	h.expectEffects("send 1 last", "send 1 last")
+}
+
 func TestPastedLineWaitsForItsEnterKey(t *testing.T) {
 	h := newDeferringHarness(t)
 	h.runExchange("last", "a")
@@ -50,6 +65,7 @@ func TestPastedLineWaitsForItsEnterKey(t *testing.T) {
 	h.openLeg(1)
 	h.sendReply(1, "a")
 	h.expectEffects("open 1 full", "send 1 last")
+	h.advanceClock(burstTimeout)
 	h.sendInput("text", protocol.Interactive)
 	h.advanceClock(pasteTimeout - 1)
 	h.expectEffects("send 0 text")

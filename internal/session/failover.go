@@ -33,8 +33,10 @@ type failoverState struct {
 	cause           string
 	retry           backoff
 	divergenceCount int
-	promotionTime   time.Duration
-	contest         contest
+	// divergedDecoys are avoided by further replacements, until no other decoy is left.
+	divergedDecoys []string
+	promotionTime  time.Duration
+	contest        contest
 	// lostCount counts the replacements from firstLegID on that failed after they
 	// had reached a decoy. Earlier ones may share the fault of the last failure.
 	lostCount  int

@@ -3,6 +3,7 @@ package session
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -142,5 +143,21 @@ func TestFailureOfPrimaryAndVotersCountsOnce(t *testing.T) {
 	}
 	if !h.machine.finished {
 		t.Errorf("the session is open after %d faults without output", failureLimit)
+	}
+}
+
+func TestReplacementAvoidsTheDecoysThatDivergedWhileAnotherIsLeft(t *testing.T) {
+	h := newHarness(t, Options{})
+	h.runExchange("id", "root")
+	h.machine.HandleLegClosed(h.now, 0, errDecoyCrashed)
+	h.advanceClock(0)
+	h.openLeg(1)
+	h.sendReply(1, "giveaway")
+	if h.advanceClock(failoverRetryLimit); !slices.Equal(h.excluded, []string{"decoy1"}) {
+		t.Fatalf("the second replacement excludes %q, expected decoy1", h.excluded)
+	}
+	h.machine.HandleLegClosed(h.now, 2, errDecoyCrashed)
+	if h.advanceClock(failoverRetryLimit); len(h.excluded) > 0 {
+		t.Fatalf("a replacement excludes %q although no other decoy is left", h.excluded)
 	}
 }

@@ -41,11 +41,13 @@ type harness struct {
 	escalationCount    int
 	roundTrip          time.Duration
 	greetingFlags      protocol.Flags
-	suspects           []string
-	holdExtension      time.Duration
-	visitStatus        VisitStatus
-	lacksFreeSlot      bool
-	unresponsiveDecoy  string
+	// excluded is the argument of the last OpenLeg.
+	excluded          []string
+	suspects          []string
+	holdExtension     time.Duration
+	visitStatus       VisitStatus
+	lacksFreeSlot     bool
+	unresponsiveDecoy string
 	// isPinPending keeps the visit from admitting hidden writes.
 	isPinPending bool
 	channelKinds ChannelKinds
@@ -128,7 +130,8 @@ func (h *harness) addEffect(format string, arguments ...any) {
 	h.effects = append(h.effects, fmt.Sprintf(format, arguments...))
 }
 
-func (h *harness) OpenLeg(id LegID, tier protocol.Tier, _ bool, _ []string) {
+func (h *harness) OpenLeg(id LegID, tier protocol.Tier, _ bool, exclude []string) {
+	h.excluded = exclude
 	h.addEffect("open %d %s", id, tier)
 }
 func (h *harness) ClaimLeg(id LegID)  { h.addEffect("claim %d", id) }

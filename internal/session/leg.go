@@ -124,6 +124,9 @@ func (list legList) changeRoles(from, to legRole) {
 
 func (m *Machine) openLeg(l *leg) {
 	exclude := slices.Clone(m.handoff.divergedDecoys)
+	if l.role == roleReplacement {
+		exclude = append(exclude, m.failover.divergedDecoys...)
+	}
 	for _, other := range m.legs {
 		// A new connection to a straggler's decoy is not behind the late reply,
 		// but three distinct decoys come first.
@@ -217,6 +220,9 @@ func (m *Machine) failLeg(l *leg, err error) {
 		if role == roleReplacement && m.primary == nil && l.id >= m.failover.firstLegID && l.isOpen() {
 			m.failover.lostCount++
 			m.failover.firstLegID = m.nextLegID
+		}
+		if role == roleReplacement && !l.isOpen() {
+			m.failover.divergedDecoys = nil
 		}
 		m.failover.retry.recordFailure(m.now)
 	}

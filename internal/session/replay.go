@@ -378,6 +378,9 @@ func (m *Machine) dropFollower(l *leg, details event.Divergence, reply []protoco
 		m.releaseFollower(l)
 		return
 	}
+	if l.role == roleReplacement && l.tier == protocol.Cheap && !slices.Contains(m.failover.divergedDecoys, l.decoy) {
+		m.failover.divergedDecoys = append(m.failover.divergedDecoys, l.decoy)
+	}
 	m.releaseFollower(l)
 	if l.replay.parallel.hasOverlapped {
 		m.needsLockstep = true

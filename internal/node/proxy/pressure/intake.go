@@ -123,7 +123,6 @@ func (c *Controller) spendCreditLocked() {
 
 func (c *Controller) finishInterval(usedCores float64) {
 	level := max(c.opens.computeLevel(), c.logWaits.computeLevel())
-	c.level.Store(int32(level))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.usedCores = rateDecay*c.usedCores + (1-rateDecay)*usedCores
@@ -131,6 +130,7 @@ func (c *Controller) finishInterval(usedCores float64) {
 	if c.usedCores < guaranteedCores {
 		level = Normal
 	}
+	c.level.Store(int32(level))
 	c.adjustGainLocked(level)
 	c.allowance = min(rampFactor*c.allowance, max(2*float64(c.admittedCount), c.quietAllowance))
 	if c.gain > 0 {

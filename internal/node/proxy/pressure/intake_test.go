@@ -52,6 +52,9 @@ func offerConnections(t *testing.T, rate int, usedCores float64, getLatency func
 			})
 			time.Sleep(time.Second / time.Duration(rate))
 		}
+		if level := i.GetLevel(); usedCores < guaranteedCores && level != Normal {
+			t.Errorf("the level is %d at %.2f cores", level, usedCores)
+		}
 		clients.Wait()
 	})
 	return result
