@@ -49,7 +49,7 @@ func TestInterruptWaitsForTheLastSleepOfASlowSlot(t *testing.T) {
 		h.advanceClock(duration)
 	}
 	h.advanceClock(0)
-	h.machine.dispatchInput(&headInput{message: protocol.Message{Channel: 1, Kind: shell.KindData, Flags: protocol.Interactive, Data: []byte("\x03")}})
+	h.machine.dispatcher.dispatchInput(&headInput{message: protocol.Message{Channel: 1, Kind: shell.KindData, Flags: protocol.Interactive, Data: []byte("\x03")}})
 	h.greetingFlags = protocol.Emulated
 	h.beginLateHandoff()
 	h.expectEffects("send 1 sleeps", "send 1 ")

@@ -8,11 +8,11 @@ import (
 
 // replayCancels interrupts each statement on a follower that a cancel interrupted on the
 // primary. The reply shows which: the transcript has no cancels, since many have no effect.
-func (m *Machine) replayCancels() {
-	if !m.inputs.hasSentOutOfBand {
+func (rp *replayer) replayCancels() {
+	if !rp.inputs.hasSentOutOfBand {
 		return
 	}
-	for _, l := range m.legs {
+	for _, l := range rp.legs {
 		if !l.isFollower() || !l.replay.isAwaiting() || l.canceledOffset == l.replay.offset {
 			continue
 		}
@@ -20,9 +20,9 @@ func (m *Machine) replayCancels() {
 		if c.expected.endCount == 0 || c.actual.endCount > 0 {
 			continue
 		}
-		cancel, isCanceled := m.findCancel(c.expected.getFirstReply())
+		cancel, isCanceled := rp.findCancel(c.expected.getFirstReply())
 		// An early cancel saves the statement's duration, but may hit an earlier statement of the same input.
-		if isCanceled && m.isReadOnlyCommand(c.getCommand()) && (!m.hasDiverged() || l.waitUntil(l.replay.entryTime+l.replay.primaryLatency)) {
+		if isCanceled && rp.isReadOnlyCommand(c.getCommand()) && (!rp.hasDiverged() || l.waitUntil(l.replay.entryTime+l.replay.primaryLatency)) {
 			l.canceledOffset = l.replay.offset
 			l.sendMessage(cancel)
 		}

@@ -13,12 +13,12 @@ type ChannelKinds struct{ Open, EOF, Close, CloseOutput, HangUp, Forward protoco
 
 // overtakesRequest reports whether input would end a stdin that has an unanswered request.
 // sftp-server exits at the end of its input, and discards the requests that it has buffered.
-func (m *Machine) overtakesRequest(input protocol.Message) bool {
-	kinds := m.semantics.GetChannelKinds()
+func (dp *dispatcher) overtakesRequest(input protocol.Message) bool {
+	kinds := dp.semantics.GetChannelKinds()
 	endsAll := input.Kind == protocol.KindCloseWrite
 	return (endsAll || input.Kind == kinds.EOF || input.Kind == kinds.Close) &&
-		slices.ContainsFunc(m.exchanges, func(x *exchange) bool {
-			return !x.unsolicited && (endsAll || x.channel == input.Channel) && m.inputs.hasRequests[x.channel]
+		slices.ContainsFunc(dp.exchanges, func(x *exchange) bool {
+			return !x.unsolicited && (endsAll || x.channel == input.Channel) && dp.inputs.hasRequests[x.channel]
 		})
 }
 
@@ -41,11 +41,11 @@ func (q *inputQueue) trackChannel(input *protocol.Message) {
 }
 
 // observeChannelEnd is given each delivered output. A close also ends the pipelined exchanges of its channel.
-func (m *Machine) observeChannelEnd(output protocol.Message) {
-	if m.isChannelEnd(output) {
-		delete(m.inputs.hasRequests, output.Channel)
-		m.inputs.liveChannels = slices.DeleteFunc(m.inputs.liveChannels, func(number uint32) bool { return number == output.Channel })
-		m.exchanges = slices.DeleteFunc(m.exchanges, func(x *exchange) bool { return x.channel == output.Channel })
+func (dl *deliverer) observeChannelEnd(output protocol.Message) {
+	if dl.isChannelEnd(output) {
+		delete(dl.inputs.hasRequests, output.Channel)
+		dl.inputs.liveChannels = slices.DeleteFunc(dl.inputs.liveChannels, func(number uint32) bool { return number == output.Channel })
+		dl.exchanges = slices.DeleteFunc(dl.exchanges, func(x *exchange) bool { return x.channel == output.Channel })
 	}
 }
 

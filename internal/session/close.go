@@ -39,52 +39,52 @@ func (m *Machine) IsClosed() bool { return m.closeReason != "" }
 var jobTrigger = &rules.Trigger{Rule: rules.CauseBackgroundJob, HoldTimeout: rules.DefaultHoldTimeout}
 
 // requestClose is beginClose after an attempt to move running jobs to a slot, where later connections see them.
-func (m *Machine) requestClose(reason string) {
-	switch hasJob := m.options.Retention && m.now < m.voters.jobEndTime && !m.visit.isStale; {
-	case m.requestedClose != "" || m.closeReason != "":
-	case hasJob && m.tier == protocol.Cheap && m.isReplayable() && m.isLeaderOfVisit():
-		m.requestedClose, m.visit.isYielding = reason, true
-		m.beginHold(phaseHoldingTrigger, jobTrigger, "", m.options.UnsupportedTimeout)
+func (cl *closer) requestClose(reason string) {
+	switch hasJob := cl.options.Retention && cl.now < cl.voters.jobEndTime && !cl.visit.isStale; {
+	case cl.requestedClose != "" || cl.closeReason != "":
+	case hasJob && cl.tier == protocol.Cheap && cl.isReplayable() && cl.isLeaderOfVisit():
+		cl.requestedClose, cl.visit.isYielding = reason, true
+		cl.beginHold(phaseHoldingTrigger, jobTrigger, "", cl.options.UnsupportedTimeout)
 	default:
-		m.beginClose(reason)
+		cl.beginClose(reason)
 	}
 }
 
-func (m *Machine) beginClose(reason string) {
-	if m.closeReason != "" {
+func (cl *closer) beginClose(reason string) {
+	if cl.closeReason != "" {
 		return
 	}
-	m.closeReason, m.closeDeadline, m.changed = reason, m.now, true
-	m.debt.observeClose(m.isAnswered())
-	if m.handoff.phase.isHolding() {
-		m.abortHandoff(reason)
+	cl.closeReason, cl.closeDeadline, cl.changed = reason, cl.now, true
+	cl.debt.observeClose(cl.isAnswered())
+	if cl.handoff.phase.isHolding() {
+		cl.abortHandoff(reason)
 	}
-	m.releaseFollowers((*leg).isFollower)
-	m.abandonHiddenWrites()
-	m.hangUp()
+	cl.releaseFollowers((*leg).isFollower)
+	cl.abandonHiddenWrites()
+	cl.hangUp()
 }
 
 // closeForVisit also discards the primary's changes that the log lacks. None was confirmed.
-func (m *Machine) closeForVisit(detail string) {
-	if m.primary = nil; m.closeReason == "" {
-		m.closeCause = CloseVisit
+func (cl *closer) closeForVisit(detail string) {
+	if cl.primary = nil; cl.closeReason == "" {
+		cl.closeCause = CloseVisit
 	}
-	m.beginClose("visit: " + detail)
-	m.closeLegs(func(*leg) bool { return true })
+	cl.beginClose("visit: " + detail)
+	cl.closeLegs(func(*leg) bool { return true })
 }
 
 // hangUp lets an emulator end its terminals and finish its commands, as a server does.
-func (m *Machine) hangUp() {
-	l, kind := m.primary, m.semantics.GetChannelKinds().HangUp
-	if l == nil || !l.hasInput || l.ended || kind == protocol.KindNone || !m.options.Retention || m.visit.isStale || !l.isEmulator() {
+func (cl *closer) hangUp() {
+	l, kind := cl.primary, cl.semantics.GetChannelKinds().HangUp
+	if l == nil || !l.hasInput || l.ended || kind == protocol.KindNone || !cl.options.Retention || cl.visit.isStale || !l.isEmulator() {
 		return
 	}
-	m.visit.mayWriteLater = m.MayWriteLater() || slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.submitted && !m.isReadOnly(x) })
+	cl.visit.mayWriteLater = cl.MayWriteLater() || slices.ContainsFunc(cl.exchanges, func(x *exchange) bool { return x.submitted && !cl.isReadOnly(x) })
 	switch {
-	case m.visit.mayWriteLater:
-		m.closeDeadline = m.now + orphanTimeout
-	case len(m.inputs.liveChannels) > 0 || m.visit.hasWritten:
-		m.closeDeadline = m.now + hangUpTimeout
+	case cl.visit.mayWriteLater:
+		cl.closeDeadline = cl.now + orphanTimeout
+	case len(cl.inputs.liveChannels) > 0 || cl.visit.hasWritten:
+		cl.closeDeadline = cl.now + hangUpTimeout
 	default:
 		return
 	}
@@ -92,76 +92,63 @@ func (m *Machine) hangUp() {
 }
 
 // observeOrphan is given each delivered output. A sleeping command outlives its channel.
-func (m *Machine) observeOrphan(x *exchange, output protocol.Message) {
-	if x.maySleep && m.isChannelEnd(output) && !m.visit.mayWriteLater {
-		m.visit.mayWriteLater = !m.isReadOnly(x)
+func (cl *closer) observeOrphan(x *exchange, output protocol.Message) {
+	if x.maySleep && cl.isChannelEnd(output) && !cl.visit.mayWriteLater {
+		cl.visit.mayWriteLater = !cl.isReadOnly(x)
 	}
 }
 
 // isReadOnly reports whether x and the later exchanges of its channel are known to be.
-func (m *Machine) isReadOnly(x *exchange) bool {
-	return m.pinCause == "" && m.scanTranscript(x.inputOffset, m.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
-		return direction != protocol.Input || message.Channel != x.channel || m.semantics.IsReadOnly(message)
+func (cl *closer) isReadOnly(x *exchange) bool {
+	return cl.pinCause == "" && cl.scanTranscript(x.inputOffset, cl.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
+		return direction != protocol.Input || message.Channel != x.channel || cl.semantics.IsReadOnly(message)
 	})
 }
 
-func (m *Machine) advanceClose() {
+func (cl *closer) advanceClose() {
 	switch {
-	case m.requestedClose != "":
-		if !m.handoff.phase.isHolding() && m.durableEpoch == m.epoch {
-			m.beginClose(m.requestedClose)
+	case cl.requestedClose != "":
+		if !cl.handoff.phase.isHolding() && cl.durableEpoch == cl.epoch {
+			cl.beginClose(cl.requestedClose)
 		}
-	case m.primary != nil && m.primary.ended && m.primary.getQueuedSize() == 0 && m.undeliveredSize == 0:
-		m.requestClose("decoy closed")
-	case m.inputs.halfClosed && (m.isAnswered() && m.inputs.size+m.undeliveredSize == 0 && !m.inputs.hasTypeAhead || m.now >= m.getHalfCloseDeadline()):
-		m.requestClose("attacker closed")
-	case m.inputs.halfClosed:
-		m.scheduleWakeup(m.getHalfCloseDeadline())
+	case cl.primary != nil && cl.primary.ended && cl.primary.getQueuedSize() == 0 && cl.undeliveredSize == 0:
+		cl.requestClose("decoy closed")
+	case cl.inputs.halfClosed && (cl.isAnswered() && cl.inputs.size+cl.undeliveredSize == 0 && !cl.inputs.hasTypeAhead || cl.now >= cl.getHalfCloseDeadline()):
+		cl.requestClose("attacker closed")
+	case cl.inputs.halfClosed:
+		cl.scheduleWakeup(cl.getHalfCloseDeadline())
 	}
-	if m.closeReason == "" {
+	if cl.closeReason == "" {
 		return
 	}
-	if deadline := m.getFinishTime(); m.now < deadline {
-		m.scheduleWakeup(deadline)
+	if deadline := cl.getFinishTime(); cl.now < deadline {
+		cl.scheduleWakeup(deadline)
 		return
 	}
-	m.closeLegs(func(*leg) bool { return true })
-	m.finished = true
-	m.effects.Finish(m.closeCause, m.closeReason)
+	cl.closeLegs(func(*leg) bool { return true })
+	cl.finished = true
+	cl.effects.Finish(cl.closeCause, cl.closeReason)
 }
 
 // getFinishTime returns until when a closed session waits for its primary's deltas.
-func (m *Machine) getFinishTime() time.Duration {
-	switch l := m.primary; {
+func (cl *closer) getFinishTime() time.Duration {
+	switch l := cl.primary; {
 	case l == nil:
 		return 0
 	case !l.deltas.isEmpty():
-		return m.closeDeadline + closeTimeout
+		return cl.closeDeadline + closeTimeout
 	case l.ended:
 		return 0
 	default:
-		return m.closeDeadline
+		return cl.closeDeadline
 	}
 }
 
 // getHalfCloseDeadline does not wait for the commands of channels, since sshd ends a connection at its half-close.
-func (m *Machine) getHalfCloseDeadline() time.Duration {
-	awaitsReply := m.inputs.size > 0 || slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.submitted && x.channel == 0 })
-	if m.undeliveredSize > 0 || awaitsReply && len(m.inputs.liveChannels) == 0 {
-		return m.inputs.activityTime + replyTimeout
+func (cl *closer) getHalfCloseDeadline() time.Duration {
+	awaitsReply := cl.inputs.size > 0 || slices.ContainsFunc(cl.exchanges, func(x *exchange) bool { return x.submitted && x.channel == 0 })
+	if cl.undeliveredSize > 0 || awaitsReply && len(cl.inputs.liveChannels) == 0 {
+		return cl.inputs.activityTime + replyTimeout
 	}
-	return m.inputs.activityTime + closeTimeout
-}
-
-// recordHalfClose gives followers the effect that a half-close has had on a channel.
-// The half-close itself would end their leases.
-func (m *Machine) recordHalfClose(channelNumber uint32) {
-	queue := &m.inputs
-	if !queue.hasSentHalfClose || slices.Contains(queue.closedChannels, channelNumber) {
-		return
-	}
-	if kind := m.semantics.GetChannelKinds().EOF; kind != protocol.KindNone {
-		queue.closedChannels = append(queue.closedChannels, channelNumber)
-		m.appendEntry(protocol.Input, protocol.Message{Channel: channelNumber, Kind: kind, Flags: protocol.Continue})
-	}
+	return cl.inputs.activityTime + closeTimeout
 }

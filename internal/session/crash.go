@@ -9,17 +9,17 @@ const cheapFailureLimit = 2
 // escalateAfterCrashes keeps such an input from the other cheap hosts, whose sessions
 // it would end too, by moving it to a slot of its own. It does the same for a session
 // that no emulator reproduces. It reports whether the failover must wait for that handoff.
-func (m *Machine) escalateAfterCrashes() (isWaiting bool) {
-	startTime := m.failover.deadline - failoverTimeout
-	hasEmulator := m.failureCount+m.failover.lostCount < cheapFailureLimit && m.isReproducible()
-	if m.tier == protocol.Full || hasEmulator || !m.isHandoffPossible() || m.now >= startTime+m.options.UnsupportedTimeout {
+func (fd *failoverDriver) escalateAfterCrashes() (isWaiting bool) {
+	startTime := fd.failover.deadline - failoverTimeout
+	hasEmulator := fd.failures.failureCount+fd.failover.lostCount < cheapFailureLimit && fd.isReproducible()
+	if fd.tier == protocol.Full || hasEmulator || !fd.isHandoffPossible() || fd.now >= startTime+fd.options.UnsupportedTimeout {
 		return false
 	}
-	target, hasTried := m.legs.findRole(roleTarget), m.handoff.phase != phaseNone && m.handoff.holdStart >= startTime
-	if unsupported := m.rules.InspectOutput(protocol.Message{Flags: protocol.Unsupported}); unsupported != nil && (!hasTried || target != nil && target.isOpen()) {
+	target, hasTried := fd.legs.findRole(roleTarget), fd.handoff.phase != phaseNone && fd.handoff.holdStart >= startTime
+	if unsupported := fd.rules.InspectOutput(protocol.Message{Flags: protocol.Unsupported}); unsupported != nil && (!hasTried || target != nil && target.isOpen()) {
 		trigger := *unsupported
 		trigger.Rule = "repeated decoy failure"
-		m.beginHold(phaseHoldingTrigger, &trigger, "", 0)
+		fd.beginHold(phaseHoldingTrigger, &trigger, "", 0)
 	}
-	return m.handoff.phase.isHolding()
+	return fd.handoff.phase.isHolding()
 }

@@ -50,61 +50,61 @@ func (l *leg) isEmulator() bool {
 	return l.options.HasDeltas && l.tier == protocol.Cheap && !l.pool.IsExternal(l.decoy)
 }
 
-func (m *Machine) handleDelta(l *leg, output protocol.Message) {
+func (vk *visitKeeper) handleDelta(l *leg, output protocol.Message) {
 	if _, err := protocol.DecodeDelta(output.Data); err != nil || !l.isEmulator() {
-		m.failLeg(l, errors.Join(errors.New("the decoy has sent an invalid delta"), err))
+		vk.failures.failLeg(l, errors.Join(errors.New("the decoy has sent an invalid delta"), err))
 		return
 	}
 	l.deltas.pushDelta(queuedDelta{output: output, isOutdated: l.flow.barriers.answeredCount < l.flow.barriers.deltaNumber})
 }
 
-func (m *Machine) advanceLog() {
-	if m.tier == protocol.Full || !m.hasAttached {
+func (vk *visitKeeper) advanceLog() {
+	if vk.tier == protocol.Full || !vk.hasAttached {
 		return
 	}
-	if m.options.Retention {
-		m.applyLogEntries()
+	if vk.options.Retention {
+		vk.applyLogEntries()
 	}
-	for m.primary != nil && !m.primary.deltas.isEmpty() && !m.isPrimaryContested() && m.acceptDelta(m.primary.deltas.deltas[0]) {
-		m.primary.deltas.dropDelta()
-		m.changed = true
+	for vk.primary != nil && !vk.primary.deltas.isEmpty() && !vk.isPrimaryContested() && vk.acceptDelta(vk.primary.deltas.deltas[0]) {
+		vk.primary.deltas.dropDelta()
+		vk.changed = true
 	}
 }
 
 // applyLogEntries brings the primary to the latest version of the log.
-func (m *Machine) applyLogEntries() {
-	d, status := &m.log, m.visit.status
-	for d.phase == logApplying && (m.primary == nil || m.primary.unsentSize < sendWindow) {
+func (vk *visitKeeper) applyLogEntries() {
+	d, status := &vk.log, vk.visit.status
+	for d.phase == logApplying && (vk.primary == nil || vk.primary.unsentSize < sendWindow) {
 		entry, version, found := d.takeEntry()
-		if m.changed = true; !found {
+		if vk.changed = true; !found {
 			continue
 		}
-		if m.reliesOnToken() && slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.submitted }) {
-			m.closeForVisit("another connection has written while the session's owners were unreachable")
+		if vk.reliesOnToken() && slices.ContainsFunc(vk.exchanges, func(x *exchange) bool { return x.submitted }) {
+			vk.closer.closeForVisit("another connection has written while the session's owners were unreachable")
 			return
 		}
 		input := protocol.NewDelta(protocol.Delta{Operations: entry.Operations})
 		if entry.PayloadSize > 0 {
 			input.Command = strconv.FormatUint(version, 10)
 		}
-		m.debt.total += deltaReplayTime + time.Duration(len(entry.Operations)+entry.PayloadSize)*replayTimePerByte
+		vk.debt.total += deltaReplayTime + time.Duration(len(entry.Operations)+entry.PayloadSize)*replayTimePerByte
 		d.quota.isSent = false
-		m.dispatchStateInput(input)
+		vk.dispatchStateInput(input)
 	}
 	// The owners may already count the queued deltas.
 	switch unusedSize := status.RemainingSize + uint64(status.QueuedSize); {
-	case d.phase != logIdle || m.primary == nil && m.closeReason != "":
+	case d.phase != logIdle || vk.primary == nil && vk.closeReason != "":
 	case d.version < status.Version:
 		if status.QueuedSize == 0 { // Otherwise an append has lost its version, which ends the session.
 			d.phase = logReading
-			m.options.Visit.ReadLog(d.version, status.Version)
+			vk.options.Visit.ReadLog(d.version, status.Version)
 		}
-	case !d.quota.isSent && m.primary != nil && m.primary.isEmulator():
+	case !d.quota.isSent && vk.primary != nil && vk.primary.isEmulator():
 		d.quota = quotaState{isSent: true, size: status.RemainingSize}
-		m.dispatchStateInput(protocol.NewQuota(status.RemainingSize))
+		vk.dispatchStateInput(protocol.NewQuota(status.RemainingSize))
 	case d.quota.isSent && d.quota.usedSize+unusedSize+quotaTolerance < d.quota.size: // Other visits have taken the difference.
 		d.quota.size = d.quota.usedSize + unusedSize
-		m.dispatchStateInput(protocol.NewQuota(unusedSize))
+		vk.dispatchStateInput(protocol.NewQuota(unusedSize))
 	}
 }
 
@@ -113,21 +113,21 @@ func (s VisitStatus) getAppendWindow() int {
 	return int(min(max(s.RemainingSize/16, quotaTolerance), appendWindow))
 }
 
-func (m *Machine) dispatchStateInput(input protocol.Message) {
-	if m.appendStateEntry(input); m.primary != nil {
-		m.sendStateInput(m.primary, input)
+func (vk *visitKeeper) dispatchStateInput(input protocol.Message) {
+	if vk.appendStateEntry(input); vk.primary != nil {
+		vk.sendStateInput(vk.primary, input)
 	}
 }
 
-func (m *Machine) appendStateEntry(input protocol.Message) {
-	isReplied := m.repliedOffset == m.options.Transcript.Size()
-	if m.appendEntry(protocol.Input, input); isReplied {
-		m.repliedOffset = m.options.Transcript.Size()
+func (vk *visitKeeper) appendStateEntry(input protocol.Message) {
+	isReplied := vk.repliedOffset == vk.options.Transcript.Size()
+	if vk.appendEntry(protocol.Input, input); isReplied {
+		vk.repliedOffset = vk.options.Transcript.Size()
 	}
 }
 
 // sendStateInput sends l a quota or another connection's delta.
-func (m *Machine) sendStateInput(l *leg, input protocol.Message) {
+func (vk *visitKeeper) sendStateInput(l *leg, input protocol.Message) {
 	switch b := &l.flow.barriers; {
 	case input.Kind == protocol.KindQuota:
 		if l.isEmulator() {
@@ -136,7 +136,7 @@ func (m *Machine) sendStateInput(l *leg, input protocol.Message) {
 	case l.tier == protocol.Full:
 		l.sendMessage(input)
 	case !l.isEmulator():
-		m.failLeg(l, errNoDeltas)
+		vk.failures.failLeg(l, errNoDeltas)
 	default:
 		input.Command = ""
 		l.sendMessage(input)
@@ -148,54 +148,54 @@ func (m *Machine) sendStateInput(l *leg, input protocol.Message) {
 }
 
 // isPrimaryContested reports whether a vote may replace the primary before its next output.
-func (m *Machine) isPrimaryContested() bool {
-	return m.closeReason == "" && !m.exchanges.hasElectedReply() &&
-		slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.vote != nil && x == m.exchanges.findOldestExchange(x.channel) })
+func (vk *visitKeeper) isPrimaryContested() bool {
+	return vk.closeReason == "" && !vk.exchanges.hasElectedReply() &&
+		slices.ContainsFunc(vk.exchanges, func(x *exchange) bool { return x.vote != nil && x == vk.exchanges.findOldestExchange(x.channel) })
 }
 
 // acceptDelta stores the primary's next delta, unless that has to wait.
-func (m *Machine) acceptDelta(next queuedDelta) (isAccepted bool) {
-	d, isWrite := &m.log, next.output.Has(protocol.Persistent)
+func (vk *visitKeeper) acceptDelta(next queuedDelta) (isAccepted bool) {
+	d, isWrite := &vk.log, next.output.Has(protocol.Persistent)
 	delta, _ := protocol.DecodeDelta(next.output.Data) // handleDelta has checked it.
 	expected := protocol.NewExpectedDelta(delta.Operations)
 	expected.Flags |= next.output.Flags & protocol.Persistent
 	switch {
-	case !m.options.Retention || next.output.IsTransientDelta() || d.repeatCount == 0 && m.visit.isStale && !isWrite:
+	case !vk.options.Retention || next.output.IsTransientDelta() || d.repeatCount == 0 && vk.visit.isStale && !isWrite:
 		expected.Flags |= protocol.Immediate // It is no entry of the log.
 	case d.repeatCount > 0:
 		d.repeatCount--
-	case m.visit.isStale:
-		m.resolveStaleWrite()
+	case vk.visit.isStale:
+		vk.resolveStaleWrite()
 		return false
-	case !m.acquireToken() || !d.isCurrent(m.visit.status.Version):
+	case !vk.acquireToken() || !d.isCurrent(vk.visit.status.Version):
 		return false
 	case next.isOutdatedWrite():
-		m.closeForVisit("a running command has written at the same time as another connection")
+		vk.closer.closeForVisit("a running command has written at the same time as another connection")
 		return false
 	default:
 		d.version++
 		d.quota.usedSize += uint64(len(delta.Operations) + len(delta.Payload))
-		m.visit.status.QueuedSize += len(next.output.Data)
-		m.options.Visit.AppendDelta(d.version, delta, isWrite)
+		vk.visit.status.QueuedSize += len(next.output.Data)
+		vk.options.Visit.AppendDelta(d.version, delta, isWrite)
 	}
 	d.accepted.addDelta(next.output)
 	if isWrite {
-		m.visit.hasWritten = true
-		m.primary.deltas.writeLead--
+		vk.visit.hasWritten = true
+		vk.primary.deltas.writeLead--
 	}
-	m.appendStateEntry(expected)
+	vk.appendStateEntry(expected)
 	return true
 }
 
 // escalateBeforeLimit hands a session off while its visit's quota and its transcript still permit that.
-func (m *Machine) escalateBeforeLimit() {
-	switch h := &m.handoff; {
-	case !m.options.Retention || h.isNearLimit || m.pinCause != "":
-	case m.log.quota.isHalfUsed():
+func (vk *visitKeeper) escalateBeforeLimit() {
+	switch h := &vk.handoff; {
+	case !vk.options.Retention || h.isNearLimit || vk.pinCause != "":
+	case vk.log.quota.isHalfUsed():
 		h.isNearLimit = true
-		m.yieldToSlot(quotaTrigger)
-	case m.options.Transcript.IsHalfFull():
+		vk.yieldToSlot(quotaTrigger)
+	case vk.options.Transcript.IsHalfFull():
 		h.isNearLimit = true
-		m.yieldToSlot(transcriptTrigger)
+		vk.yieldToSlot(transcriptTrigger)
 	}
 }

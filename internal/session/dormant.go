@@ -13,9 +13,9 @@ func (m *Machine) IsDormant() bool { return m.isDormant }
 
 func (m *Machine) advanceDormant() {
 	if m.inputs.size > 0 {
-		m.beginClose("attacker closed")
+		m.closer.beginClose("attacker closed")
 	}
-	if !m.finished {
-		m.advanceClose()
+	if !m.closer.finished {
+		m.closer.advanceClose()
 	}
 }

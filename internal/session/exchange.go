@@ -76,89 +76,89 @@ func (list exchangeList) findNewestExchange(channelNumber uint32) *exchange {
 
 // joinExchange returns the exchange of input, which is nil for a Continue input
 // on an idle channel.
-func (m *Machine) joinExchange(input protocol.Message) *exchange {
-	x := m.exchanges.findNewestExchange(input.Channel)
+func (dp *dispatcher) joinExchange(input protocol.Message) *exchange {
+	x := dp.exchanges.findNewestExchange(input.Channel)
 	continued := input.Has(protocol.Continue)
 	if continued && (x == nil || !input.Has(protocol.Submit)) {
 		return x
 	}
 	if !continued && (x == nil || !x.unsolicited && !input.Has(protocol.Interactive)) {
 		x = &exchange{channel: input.Channel}
-		m.exchanges = append(m.exchanges, x)
+		dp.exchanges = append(dp.exchanges, x)
 	}
 	x.unsolicited, x.interactive = false, input.Has(protocol.Interactive)
 	x.readsTerminal = x.interactive && x.submitted
 	if !isKeystroke(input) {
-		m.inputs.hasTypeAhead = m.inputs.hasTypeAhead || x.interactive && x.submitted
-		x.submitted, x.submitTime, x.answered = true, m.now, false
-		x.command, x.commandStored, x.submitOffset = input.Command, false, m.options.Transcript.Size()
+		dp.inputs.hasTypeAhead = dp.inputs.hasTypeAhead || x.interactive && x.submitted
+		x.submitted, x.submitTime, x.answered = true, dp.now, false
+		x.command, x.commandStored, x.submitOffset = input.Command, false, dp.options.Transcript.Size()
 	}
 	return x
 }
 
 // scheduleRelease paces the output for input.
-func (m *Machine) scheduleRelease(x *exchange, input protocol.Message, latency time.Duration) {
-	if !m.options.Pacing {
+func (dp *dispatcher) scheduleRelease(x *exchange, input protocol.Message, latency time.Duration) {
+	if !dp.options.Pacing {
 		latency = 0
 	}
 	if isKeystroke(input) {
-		x.echoTime = m.now + latency
+		x.echoTime = dp.now + latency
 	} else {
 		// The time for which a failed handoff held the input counts as latency.
 		if x.pacedInput = input; input.Has(protocol.Opaque) {
 			x.pacedInput.Data = nil // Its class does not depend on it, and each checkpoint would carry it.
 		}
-		x.endTime = m.now + max(latency-m.handoff.heldDuration, 0)
-		x.releaseTime = max(x.endTime-m.latency.DrawLead(input), m.now)
-		x.heldDuration, m.handoff.heldDuration = m.handoff.heldDuration, 0
+		x.endTime = dp.now + max(latency-dp.handoff.heldDuration, 0)
+		x.releaseTime = max(x.endTime-dp.latency.DrawLead(input), dp.now)
+		x.heldDuration, dp.handoff.heldDuration = dp.handoff.heldDuration, 0
 	}
 }
 
 // deliverOutputs passes the primary's output to the attacker.
-func (m *Machine) deliverOutputs() {
-	if m.primary == nil || m.durableEpoch < m.epoch {
+func (dl *deliverer) deliverOutputs() {
+	if dl.primary == nil || dl.durableEpoch < dl.epoch {
 		return
 	}
 	// Channels take turns, or bulk output on one would starve the others.
-	channels := m.primary.channels
-	for blockedCount := 0; blockedCount < len(channels) && m.undeliveredSize < sendWindow && m.closeReason == ""; m.deliveryIndex++ {
-		m.deliveryIndex %= len(channels)
+	channels := dl.primary.channels
+	for blockedCount := 0; blockedCount < len(channels) && dl.undeliveredSize < sendWindow && dl.closeReason == ""; dl.deliveryIndex++ {
+		dl.deliveryIndex %= len(channels)
 		blockedCount++
-		if c := channels[m.deliveryIndex]; !c.actual.isEmpty() && m.deliverNextOutput(c) {
+		if c := channels[dl.deliveryIndex]; !c.actual.isEmpty() && dl.deliverNextOutput(c) {
 			blockedCount = 0
 		}
 	}
-	if m.undeliveredSize < sendWindow {
-		m.deliveryIndex = 0
+	if dl.undeliveredSize < sendWindow {
+		dl.deliveryIndex = 0
 	}
 }
 
 // deliverNextOutput delivers the oldest output of c, unless that has to wait.
-func (m *Machine) deliverNextOutput(c *channel) (isDelivered bool) {
-	x := m.exchanges.findOldestExchange(c.number)
+func (dl *deliverer) deliverNextOutput(c *channel) (isDelivered bool) {
+	x := dl.exchanges.findOldestExchange(c.number)
 	if x == nil {
-		if len(m.exchanges) >= pipelineLimit+channelLimit {
-			m.beginClose("the decoy has output on too many channels")
+		if len(dl.exchanges) >= pipelineLimit+channelLimit {
+			dl.closer.beginClose("the decoy has output on too many channels")
 			return false
 		}
 		x = &exchange{channel: c.number, unsolicited: true}
-		m.exchanges = append(m.exchanges, x)
+		dl.exchanges = append(dl.exchanges, x)
 	}
 	output := c.actual.messages[0]
-	if m.tier == protocol.Cheap {
-		m.judgeRest(x, output)
-		m.inspectOutput(x, output)
+	if dl.tier == protocol.Cheap {
+		dl.voting.judgeRest(x, output)
+		dl.inspectOutput(x, output)
 	}
-	if !m.admitOutput(x, output) {
+	if !dl.keeper.admitOutput(x, output) {
 		return false
 	}
-	if releaseTime := m.getReleaseTime(x, output); m.now < releaseTime {
-		m.scheduleWakeup(releaseTime)
+	if releaseTime := dl.getReleaseTime(x, output); dl.now < releaseTime {
+		dl.scheduleWakeup(releaseTime)
 		return false
 	}
 	c.actual.dropMessages(1)
 	x.elected, x.isHeadJudged = x.elected && !c.actual.isEmpty(), false
-	m.deliverOutput(x, output)
+	dl.deliverOutput(x, output)
 	return true
 }
 
@@ -167,12 +167,12 @@ func (x *exchange) isEcho(output protocol.Message) bool {
 }
 
 // inspectOutput times a cheap decoy's output and applies the escalation rules to it.
-func (m *Machine) inspectOutput(x *exchange, output protocol.Message) {
+func (dl *deliverer) inspectOutput(x *exchange, output protocol.Message) {
 	if !x.isEcho(output) && x.submitted && !x.answered {
 		x.answered = true
-		m.voters.addVoterReplayTime(m.now - x.submitTime)
-		if x.submitTime < x.endTime && x.endTime < m.now {
-			m.effects.ObserveOverrun(x.pacedInput, x.endTime-x.submitTime, m.now-x.submitTime)
+		dl.voters.addVoterReplayTime(dl.now - x.submitTime)
+		if x.submitTime < x.endTime && x.endTime < dl.now {
+			dl.effects.ObserveOverrun(x.pacedInput, x.endTime-x.submitTime, dl.now-x.submitTime)
 		}
 	}
 	isUnsupported := output.Has(protocol.Unsupported)
@@ -180,11 +180,11 @@ func (m *Machine) inspectOutput(x *exchange, output protocol.Message) {
 	if x.unsupported && (x.isRefused || !output.IsRefusal()) || !isUnsupported && (x.escalated || x.vote != nil || x.isEcho(output)) {
 		return
 	}
-	if output.Has(protocol.Approximate) && !m.isLeaderOfVisit() {
+	if output.Has(protocol.Approximate) && !dl.isLeaderOfVisit() {
 		return // The reply is true, and a handoff would close another connection of the visit.
 	}
-	trigger := m.rules.InspectOutput(output)
-	if trigger == nil && isUnsupported && m.handoff.phase.isPending() {
+	trigger := dl.rules.InspectOutput(output)
+	if trigger == nil && isUnsupported && dl.handoff.phase.isPending() {
 		// The rules do not escalate for it, but a target is already on its way.
 		trigger = &rules.Trigger{Rule: rules.CauseUnsupported}
 	}
@@ -194,19 +194,19 @@ func (m *Machine) inspectOutput(x *exchange, output protocol.Message) {
 	x.escalated, x.unsupported, x.isRefused = true, isUnsupported, output.IsRefusal()
 	phase, timeout := phaseHoldingTrigger, time.Duration(0)
 	if isUnsupported {
-		phase, timeout = phaseHoldingFailure, m.options.UnsupportedTimeout-x.heldDuration
+		phase, timeout = phaseHoldingFailure, dl.options.UnsupportedTimeout-x.heldDuration
 	}
-	m.debt.observeTrigger()
-	m.beginHold(phase, trigger, x.command, timeout)
+	dl.debt.observeTrigger()
+	dl.beginHold(phase, trigger, x.command, timeout)
 }
 
 // getReleaseTime returns the paced time of output, or Never while it waits for a
 // vote or a handoff.
-func (m *Machine) getReleaseTime(x *exchange, output protocol.Message) time.Duration {
+func (dl *deliverer) getReleaseTime(x *exchange, output protocol.Message) time.Duration {
 	switch {
-	case m.tier == protocol.Full:
+	case dl.tier == protocol.Full:
 		return 0
-	case x.escalated && m.handoff.phase.isHolding():
+	case x.escalated && dl.handoff.phase.isHolding():
 		return Never
 	case x.isEcho(output):
 		return x.echoTime
@@ -221,39 +221,39 @@ func (m *Machine) getReleaseTime(x *exchange, output protocol.Message) time.Dura
 	}
 }
 
-func (m *Machine) deliverOutput(x *exchange, output protocol.Message) {
-	if m.primary.verifier != nil {
-		output = m.primary.verifier.TranslateOutput(output)
+func (dl *deliverer) deliverOutput(x *exchange, output protocol.Message) {
+	if dl.primary.verifier != nil {
+		output = dl.primary.verifier.TranslateOutput(output)
 	}
-	m.undeliveredSize += output.Size()
-	m.inputs.activityTime, m.failureCount, m.changed = m.now, 0, true
-	m.effects.Deliver(restoreBoundary(output))
+	dl.undeliveredSize += output.Size()
+	dl.inputs.activityTime, dl.failures.failureCount, dl.changed = dl.now, 0, true
+	dl.effects.Deliver(restoreBoundary(output))
 
-	m.visit.hasWritten = m.visit.hasWritten || output.Has(protocol.Persistent)
-	m.observeOrphan(x, output)
-	m.inputs.observeScriptOutput(output)
-	m.inputs.observeTerminalOutput(x, output)
+	dl.visit.hasWritten = dl.visit.hasWritten || output.Has(protocol.Persistent)
+	dl.closer.observeOrphan(x, output)
+	dl.inputs.observeScriptOutput(output)
+	dl.inputs.observeTerminalOutput(x, output)
 	if output.IsRefusal() {
-		m.observeRefusal(x, output)
+		dl.observeRefusal(x, output)
 	}
 	if output.Has(protocol.End) && len(x.ambiguousCommands) > 0 {
-		m.markUnrepeatable()
+		dl.markUnrepeatable()
 	}
-	m.recordHalfClose(output.Channel)
+	dl.recordHalfClose(output.Channel)
 	// Verification needs the command of a whole reply and of a partial one.
 	output.Command = ""
 	if x.submitted && (!x.commandStored || output.Has(protocol.End)) {
 		output.Command, x.commandStored = x.command, true
 	}
-	m.appendEntry(protocol.Output, output)
-	m.logHiddenWrite(x, output)
+	dl.appendEntry(protocol.Output, output)
+	dl.keeper.logHiddenWrite(x, output)
 	if !x.isEcho(output) {
-		m.debt.observeReply(output)
-		m.repliedOffset = m.options.Transcript.Size()
+		dl.debt.observeReply(output)
+		dl.repliedOffset = dl.options.Transcript.Size()
 	}
 	if output.Has(protocol.End) {
-		index := slices.Index(m.exchanges, x)
-		m.exchanges = slices.Delete(m.exchanges, index, index+1)
+		index := slices.Index(dl.exchanges, x)
+		dl.exchanges = slices.Delete(dl.exchanges, index, index+1)
 	}
-	m.observeChannelEnd(output)
+	dl.observeChannelEnd(output)
 }

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"cmp"
 	"time"
 
 	"decoysplice/internal/protocol"
@@ -52,142 +51,69 @@ type failoverState struct {
 	earlierDivergenceCount int
 }
 
-func (m *Machine) beginFailover(err error) {
-	f, failed := &m.failover, m.primary
-	f.isFirst, f.firstLegID, f.contest = !failed.isOpen(), m.nextLegID, contest{startTime: m.now}
-	m.primary = nil
-	switch {
-	case m.closeReason != "":
-	case !f.isFirst:
-		f.cause, f.deadline = "decoy failed: "+err.Error(), m.now+failoverTimeout
-		m.legs.changeRoles(roleVoter, roleReplacement)
-		m.countFailure(failed)
-		if m.tier == protocol.Full && !m.isStateDetermined() {
-			m.beginClose(f.cause + "; no replay can restore the slot")
-		}
-	default:
-		f.cause, f.deadline = "no decoy: "+err.Error(), cmp.Or(f.deadline, m.now+attachTimeout)
-		f.retry.recordFailure(m.now)
-	}
-}
-
-// isStateDetermined reports whether a replay is known to restore all that the
-// attacker can expect of a lost slot. Verification cannot show that: a
-// background job or a stored clock value is in no reply.
-func (m *Machine) isStateDetermined() bool {
-	if !m.IsSlotPrivate() {
-		return false
-	}
-	isDeterministic, hasShownTime := m.scanDeterminism()
-	return isDeterministic && !hasShownTime
-}
-
-// IsSlotPrivate reports whether the transcript has all inputs of the session's slot. After false, no failover can follow.
-func (m *Machine) IsSlotPrivate() bool { return !m.visit.isShared && m.pinCause == "" }
-
 // IsTranscriptDeterministic reads the whole transcript. After false, no failover of a slot can follow.
 func (m *Machine) IsTranscriptDeterministic() bool {
-	isDeterministic, _ := m.scanDeterminism()
+	isDeterministic, _ := m.failures.scanDeterminism()
 	return isDeterministic
 }
 
-// scanDeterminism also reports whether the open transaction has shown its time.
-func (m *Machine) scanDeterminism() (isDeterministic, hasShownTime bool) {
-	order, command := writeOrder{}, ""
-	isDeterministic = m.scanTranscript(0, m.options.Transcript.Size(), func(offset int64, direction protocol.Direction, message protocol.Message) bool {
-		order.trackExchanges(direction, message)
-		if direction == protocol.Output {
-			hasShownTime = m.semantics.TrackTransactionTime(hasShownTime, message)
-			if m.isChannelEnd(message) {
-				delete(order, message.Channel)
-			}
-			command = cmp.Or(message.Command, command)
-			return !m.semantics.IsInterruption(message) || m.isReadOnlyCommand(command)
-		}
-		// An input that no reply has followed need not have run yet, but a script's line needs no reply.
-		isAnswered := offset < m.repliedOffset
-		isOrdered := !isAnswered && !message.Has(protocol.Continue) || m.semantics.IsReadOnly(message) || order.addWrite(message.Channel, m.semantics.ListPaths(message))
-		return isOrdered && (!isAnswered || m.semantics.IsDeterministic(message))
-	})
-	return isDeterministic, hasShownTime
-}
-
-// countFailure ends a session whose input appears to crash every decoy. A leg that
-// existed at the last counted failure may have ended by the same fault, as in a partition.
-func (m *Machine) countFailure(failed *leg) {
-	if failed.id >= m.firstIndependentLegID {
-		m.failureCount++
-		m.firstIndependentLegID = m.nextLegID
-	}
-	if m.isAnswered() && m.now-m.failover.promotionTime > stableDuration {
-		m.failureCount = 0
-	} else if m.failureCount == failureLimit {
-		m.beginClose(m.failover.cause)
-	}
-}
-
 // advanceFailover replaces a failed primary within its tier.
-func (m *Machine) advanceFailover() {
-	if m.primary != nil {
+func (fd *failoverDriver) advanceFailover() {
+	if fd.primary != nil {
 		return
 	}
-	f := &m.failover
-	if m.tier == protocol.Full && !f.isFirst && m.visit.isShared {
-		m.beginClose(f.cause + "; no replay can restore the slot")
+	f := &fd.failover
+	if fd.tier == protocol.Full && !f.isFirst && fd.visit.isShared {
+		fd.closer.beginClose(f.cause + "; no replay can restore the slot")
 		return
 	}
-	if replacement := m.findVerifiedReplacement(); replacement != nil {
-		m.commitFailover(replacement)
+	if replacement := fd.findVerifiedReplacement(); replacement != nil {
+		fd.commitFailover(replacement)
 		return
 	}
-	f.retry.nextTime = min(f.retry.nextTime, m.now+max(failoverRetryLimit, (m.now-m.inputs.activityTime)/16))
-	m.scheduleWakeup(f.deadline)
-	mayOpen := m.isReproducible() && f.lostCount < failureLimit
-	switch hasReplacement := m.legs.findRole(roleReplacement) != nil; {
-	case m.now >= f.deadline || !mayOpen && !hasReplacement && !m.escalateAfterCrashes():
+	f.retry.nextTime = min(f.retry.nextTime, fd.now+max(failoverRetryLimit, (fd.now-fd.inputs.activityTime)/16))
+	fd.scheduleWakeup(f.deadline)
+	mayOpen := fd.isReproducible() && f.lostCount < failureLimit
+	switch hasReplacement := fd.legs.findRole(roleReplacement) != nil; {
+	case fd.now >= f.deadline || !mayOpen && !hasReplacement && !fd.escalateAfterCrashes():
 		if f.isFirst {
-			m.closeCause = CloseNoDecoy
+			fd.closer.closeCause = CloseNoDecoy
 		}
-		m.beginClose(f.cause)
-	case !mayOpen, m.escalateAfterCrashes():
+		fd.closer.beginClose(f.cause)
+	case !mayOpen, fd.escalateAfterCrashes():
 	case hasReplacement:
-		m.applyProgressRule(&f.contest, roleReplacement, true)
-	case m.now < f.retry.nextTime:
-		m.scheduleWakeup(f.retry.nextTime)
+		fd.applyProgressRule(&f.contest, roleReplacement, true)
+	case fd.now < f.retry.nextTime:
+		fd.scheduleWakeup(f.retry.nextTime)
 	case f.isFirst:
-		m.openPrimary()
+		fd.openPrimary()
 	default:
-		m.openFollower(roleReplacement)
+		fd.openFollower(roleReplacement)
 	}
 }
 
 // findVerifiedReplacement completes the verification of each replacement, and returns one that can be promoted, or nil.
-func (m *Machine) findVerifiedReplacement() *leg {
-	for _, l := range m.legs {
+func (fd *failoverDriver) findVerifiedReplacement() *leg {
+	for _, l := range fd.legs {
 		if l.role != roleReplacement {
 			continue
 		}
 		l.verifyOpenExchanges()
-		if !l.isSynchronized() || !m.waitForOpenExchanges(l) {
+		if !l.isSynchronized() || !fd.replayer.waitForOpenExchanges(l) {
 			continue
 		}
-		if m.checkFinalState(l); m.isStateVerified(l) {
+		if fd.replayer.checkFinalState(l); fd.isStateVerified(l) {
 			return l
 		}
 	}
 	return nil
 }
 
-func (m *Machine) commitFailover(replacement *leg) {
-	m.promoteFollower(replacement, event.CauseFailover, roleRetired)
-	m.repeatUndeliveredVotes()
-	if m.tier == protocol.Cheap && m.voters.targetCount > 0 {
-		m.legs.changeRoles(roleReplacement, roleVoter)
+func (fd *failoverDriver) commitFailover(replacement *leg) {
+	fd.promoteFollower(replacement, event.CauseFailover, roleRetired)
+	fd.voting.repeatUndeliveredVotes()
+	if fd.tier == protocol.Cheap && fd.voters.targetCount > 0 {
+		fd.legs.changeRoles(roleReplacement, roleVoter)
 	}
-	m.releaseReplacements()
-}
-
-// isReproducible reports whether a new follower in the primary's tier may match.
-func (m *Machine) isReproducible() bool {
-	return m.pinCause == "" && (m.tier == protocol.Full || !m.visit.status.HasHiddenWrites) && m.failover.divergenceCount < peerDivergenceLimit
+	fd.releaseReplacements()
 }

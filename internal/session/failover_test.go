@@ -124,7 +124,7 @@ func TestSessionWithoutPrimaryRetriesAtABoundedInterval(t *testing.T) {
 func TestFailureOfPrimaryAndVotersCountsOnce(t *testing.T) {
 	h := beginTestVote(t, Options{})
 	for faultIndex := range failureLimit {
-		if h.machine.finished {
+		if h.machine.closer.finished {
 			t.Fatalf("the session closed after %d faults, expected %d", faultIndex, failureLimit)
 		}
 		h.advanceClock(failoverRetryLimit)
@@ -136,12 +136,12 @@ func TestFailureOfPrimaryAndVotersCountsOnce(t *testing.T) {
 			}
 			h.advanceClock(0)
 		}
-		for h.machine.primary != nil && !h.machine.finished {
+		for h.machine.primary != nil && !h.machine.closer.finished {
 			h.machine.HandleLegClosed(h.now, h.machine.primary.id, errDecoyCrashed)
 			h.advanceClock(0)
 		}
 	}
-	if !h.machine.finished {
+	if !h.machine.closer.finished {
 		t.Errorf("the session is open after %d faults without output", failureLimit)
 	}
 }

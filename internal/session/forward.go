@@ -24,9 +24,9 @@ func (l *leg) hasAnsweredForward(channelNumber uint32) bool {
 
 // isEmulatedForward reports whether input, the entry at the offset of l, went to a cheap decoy on a forwarded connection.
 // Once that has answered, it has reported the egress too, and the replay is protocol.Repeated.
-func (m *Machine) isEmulatedForward(l *leg, input protocol.Message) bool {
+func (rp *replayer) isEmulatedForward(l *leg, input protocol.Message) bool {
 	isOwnForward := func(p channelProgress) bool { return p.isForward && p.number == input.Channel }
-	return m.tier != protocol.Full && (l.startsForward(input) || slices.ContainsFunc(l.replay.channels, isOwnForward))
+	return rp.tier != protocol.Full && (l.startsForward(input) || slices.ContainsFunc(l.replay.channels, isOwnForward))
 }
 
 func (l *leg) startsForward(input protocol.Message) bool {

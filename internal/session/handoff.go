@@ -39,7 +39,7 @@ func (m *Machine) Escalate(now time.Duration, trigger *rules.Trigger) {
 	m.now = now
 	if m.handoff.phase == phaseFailed && m.closeReason == "" {
 		m.effects.Record(event.HandoffBegin{Rule: trigger.Rule})
-		m.effects.Record(event.HandoffAbort{Cause: m.describeObstacle()})
+		m.effects.Record(event.HandoffAbort{Cause: m.handoffs.describeObstacle()})
 	}
 	m.beginHold(phaseHoldingTrigger, trigger, "", 0)
 }
@@ -54,133 +54,104 @@ func (m *Machine) HandleLegClaimed(id LegID) {
 	}
 }
 
-// beginHold escalates the session. A hold that is in progress changes only if
-// phase is the longer kind.
-func (m *Machine) beginHold(phase handoffPhase, trigger *rules.Trigger, command string, minimumTimeout time.Duration) {
-	h := &m.handoff
-	h.isRequired = h.isRequired || trigger != visitTrigger
-	if m.tier == protocol.Full || m.closeReason != "" || h.phase == phase || h.phase == phaseHoldingFailure || h.phase == phaseFailed {
+func (hd *handoffDriver) advanceHandoff() {
+	h := &hd.handoff
+	if hd.tier == protocol.Full || hd.closeReason != "" {
 		return
 	}
-	if h.phase == phaseNone {
-		h.retry = backoff{} // refusals of a speculative follower do not apply
+	if h.phase.isHolding() && !hd.visit.isStale {
+		hd.keeper.acquireToken()
 	}
-	if trigger.PrefersWholeVM && !h.prefersWholeVM {
-		h.prefersWholeVM = true
-		m.releaseFollowers(func(l *leg) bool { return l.isFollower() && l.tier == protocol.Full })
-	}
-	if !h.phase.isHolding() {
-		m.effects.Record(event.HandoffBegin{Rule: trigger.Rule, Command: command})
-		h.holdStart, h.holdDeadline, h.retry.nextTime = m.now, m.now, m.now
-		h.contest = contest{startTime: m.now, timeout: trigger.HoldTimeout / 2}
-	}
-	h.holdDeadline = max(h.holdDeadline, m.now+max(trigger.HoldTimeout, minimumTimeout))
-	m.handoff.setPhase(phase)
-}
-
-func (m *Machine) isHandoffPossible() bool {
-	return m.pinCause == "" && len(m.handoff.divergedDecoys) < fullDivergenceLimit && m.handoff.phase != phaseFailed && !m.refusals.isUnrepeatable &&
-		(!m.visit.isStale || m.legs.findRole(roleTarget) != nil)
-}
-
-func (m *Machine) advanceHandoff() {
-	h := &m.handoff
-	if m.tier == protocol.Full || m.closeReason != "" {
-		return
-	}
-	if h.phase.isHolding() && !m.visit.isStale {
-		m.acquireToken()
-	}
-	m.escalateBeforeLimit()
-	m.advanceReservation()
-	for _, l := range m.legs {
+	hd.keeper.escalateBeforeLimit()
+	hd.advanceReservation()
+	for _, l := range hd.legs {
 		if l.role == roleTarget && l.isOpen() {
-			m.advanceTarget(l)
+			hd.advanceTarget(l)
 		}
 	}
 	switch {
 	case h.phase == phaseCommitted:
-	case h.phase.isPending() && m.isHandoffDeclined():
+	case h.phase.isPending() && hd.isHandoffDeclined():
 		if h.phase.isHolding() {
-			m.abortHandoff("divergence: another connection of the visit cannot follow")
+			hd.abortHandoff("divergence: another connection of the visit cannot follow")
 		}
-	case m.isHandoffPossible():
-		m.manageTargets()
+	case hd.isHandoffPossible():
+		hd.manageTargets()
 	case h.phase == phaseLate:
-		m.failHandoff()
+		hd.failHandoff()
 	case h.phase.isHolding():
-		m.abortHandoff(m.describeObstacle())
+		hd.abortHandoff(hd.describeObstacle())
 	}
 	if h.phase.isHolding() {
-		deadline := h.holdDeadline + m.getHoldExtension()
-		m.scheduleWakeup(deadline)
-		if m.now >= deadline {
-			m.abortHandoff("hold timeout")
+		deadline := h.holdDeadline + hd.getHoldExtension()
+		hd.scheduleWakeup(deadline)
+		if hd.now >= deadline {
+			hd.abortHandoff("hold timeout")
 		}
 	}
 }
 
 // describeObstacle returns why isHandoffPossible is false.
-func (m *Machine) describeObstacle() string {
+func (hd *handoffDriver) describeObstacle() string {
 	switch {
-	case m.pinCause != "":
-		return "pinned: " + m.pinCause
-	case m.refusals.isUnrepeatable:
+	case hd.pinCause != "":
+		return "pinned: " + hd.pinCause
+	case hd.refusals.isUnrepeatable:
 		return "pinned: " + causeUnrepeatable
 	default:
 		return "divergence"
 	}
 }
 
-func (m *Machine) getHoldExtension() time.Duration {
-	if leader, _ := m.legs.rankFollowers(roleTarget); leader != nil {
-		return m.pool.GetHoldExtension(leader.decoy)
+func (hd *handoffDriver) getHoldExtension() time.Duration {
+	if leader, _ := hd.legs.rankFollowers(roleTarget); leader != nil {
+		return hd.pool.GetHoldExtension(leader.decoy)
 	}
-	return m.pool.GetHoldExtension("")
+	return hd.pool.GetHoldExtension("")
 }
 
 // manageTargets gives a session that needs a replay one target, and a
 // competitor while that makes no progress.
-func (m *Machine) manageTargets() {
-	h := &m.handoff
-	switch leader, last := m.legs.rankFollowers(roleTarget); {
-	case m.visit.isStale || m.visit.joint.role != jointNone:
+func (hd *handoffDriver) manageTargets() {
+	h := &hd.handoff
+	switch leader, last := hd.legs.rankFollowers(roleTarget); {
+	case hd.visit.isStale || hd.visit.joint.role != jointNone:
 	case last != leader && !h.phase.isHolding() && leader.isCaughtUp() && !leader.isSuspect():
-		m.closeLeg(last)
+		hd.closeLeg(last)
 	case leader != nil:
-		m.applyProgressRule(&h.contest, roleTarget, h.phase.isHolding())
-	case h.phase.isHolding() && m.now < h.retry.nextTime:
-		m.scheduleWakeup(h.retry.nextTime)
+		hd.applyProgressRule(&h.contest, roleTarget, h.phase.isHolding())
+	case h.phase.isHolding() && hd.now < h.retry.nextTime:
+		hd.scheduleWakeup(h.retry.nextTime)
 	// An idle session does not retry, or evicted followers would compete for slots for ever.
-	case h.phase.isHolding() || m.legs.findRole(roleReserved) == nil && m.needsReplay() && m.inputs.activityTime >= h.retry.nextTime:
-		m.openFollower(roleTarget)
+	case h.phase.isHolding() || hd.legs.findRole(roleReserved) == nil && hd.needsReplay() && hd.inputs.activityTime >= h.retry.nextTime:
+		hd.openFollower(roleTarget)
 	}
 }
 
 // advanceTarget claims and promotes target when that is due.
-func (m *Machine) advanceTarget(target *leg) {
-	phase := m.handoff.phase
-	m.handoff.claimLeg(target)
-	m.checkRestingState(target)
+func (hd *handoffDriver) advanceTarget(target *leg) {
+	phase := hd.handoff.phase
+	hd.handoff.claimLeg(target)
+	hd.replayer.checkRestingState(target)
 	// Once the hold is over, the primary answers the trigger, and the target has
 	// to match that reply too.
-	if isDue := phase.isHolding() || phase == phaseLate && (m.isAnswered() || m.visit.isYielding); !isDue || !m.mayHandOff() || m.awaitsPeers(target) {
+	if isDue := phase.isHolding() || phase == phaseLate && (hd.isAnswered() || hd.visit.isYielding); !isDue || !hd.keeper.mayHandOff() || hd.replayer.awaitsPeers(target) {
 		return
 	}
 	target.verifyOpenExchanges()
-	if !target.isSynchronized() || target.isSuspect() && m.hasAlternative(target) || !m.waitForOpenExchanges(target) {
+	if !target.isSynchronized() || target.isSuspect() && hd.hasAlternative(target) || !hd.replayer.waitForOpenExchanges(target) {
 		return
 	}
-	m.checkFinalState(target)
+	hd.replayer.checkFinalState(target)
 	switch {
-	case target.lease == leaseClaimed && m.isStateVerified(target):
-		m.commitHandoff(target)
-	case m.inputs.head.isTrigger && !target.hasHeadInput && !m.visit.isStale:
+	case target.lease == leaseClaimed && hd.isStateVerified(target):
+		hd.commitHandoff(target)
+	case hd.inputs.head.isTrigger && !target.hasHeadInput && !hd.visit.isStale:
 		// The trigger travels with the claim and the state check, so that their results and the
 		// commit overlap the time that the full machine takes to answer it.
-		trigger := m.inputs.head.message
+		trigger := hd.inputs.head.message
 		trigger.Flags &^= protocol.Script
-		m.sendInput(target, trigger, m.isAnswered())
+		hd.sendInput(target, trigger, hd.isAnswered())
 		target.hasHeadInput = true
 	}
 }
@@ -194,54 +165,26 @@ func (h *handoffState) claimLeg(l *leg) {
 }
 
 // hasAlternative reports whether another target exists or has yet to be tried.
-func (m *Machine) hasAlternative(target *leg) bool {
-	leader, _ := m.legs.rankFollowers(roleTarget)
-	return leader != target || m.handoff.contest.competitorCount == 0
+func (hd *handoffDriver) hasAlternative(target *leg) bool {
+	leader, _ := hd.legs.rankFollowers(roleTarget)
+	return leader != target || hd.handoff.contest.competitorCount == 0
 }
 
-func (m *Machine) commitHandoff(target *leg) {
-	m.handoff.setPhase(phaseCommitted)
-	m.visit.isOutdated, m.visit.isStale = false, false
-	m.speculation.executedEnd = m.options.Transcript.Size()
-	m.promoteFollower(target, event.CauseHandoff, roleRetired)
-	m.releaseFollowers((*leg).isFollower)
-	for _, x := range m.exchanges {
+func (hd *handoffDriver) commitHandoff(target *leg) {
+	hd.handoff.setPhase(phaseCommitted)
+	hd.visit.isOutdated, hd.visit.isStale = false, false
+	hd.replayer.speculation.executedEnd = hd.options.Transcript.Size()
+	hd.promoteFollower(target, event.CauseHandoff, roleRetired)
+	hd.releaseFollowers((*leg).isFollower)
+	for _, x := range hd.exchanges {
 		x.vote, x.elected = nil, false
 	}
 }
 
-func (m *Machine) abortHandoff(cause string) {
-	h := &m.handoff
-	last := h.lastDivergence
-	m.effects.Record(event.HandoffAbort{Cause: cause, Decoy: last.Decoy, Command: last.Command, Diff: last.Diff})
-	if m.inputs.head.isTrigger {
-		h.heldDuration = m.now - h.holdStart
-	}
-	m.handoff.setPhase(phaseLate)
-}
-
 // failHandoff keeps the session in the cheap tier for good.
-func (m *Machine) failHandoff() {
-	m.handoff.setPhase(phaseFailed)
-	m.releaseFollowers(func(l *leg) bool { return l.role == roleTarget })
-}
-
-func (m *Machine) handleTargetFailure(target *leg, err error) {
-	if m.legs.findRole(roleTarget) != nil {
-		return // its competitor remains
-	}
-	h := &m.handoff
-	h.retry.recordFailure(m.now)
-	switch {
-	case errors.Is(err, ErrEarlierDivergence):
-		h.lastDivergence = event.Divergence{Diff: err.Error()}
-		h.divergedDecoys = make([]string, fullDivergenceLimit)
-	case !target.isOpen() && m.now < m.visit.joint.releaseDeadline:
-	case !target.isOpen() && h.phase.isHolding() && target.lease == leaseClaimed: // a speculative open cannot evict
-		m.abortHandoff("no slot: " + err.Error())
-	case target.isOpen() && h.retry.nextTime == m.now:
-		h.retry.nextTime = 0 // replace the first lost target even in an idle session
-	}
+func (hd *handoffDriver) failHandoff() {
+	hd.handoff.setPhase(phaseFailed)
+	hd.releaseFollowers(func(l *leg) bool { return l.role == roleTarget })
 }
 
 func (list legList) findOpenTarget() *leg {

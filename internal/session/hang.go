@@ -21,57 +21,57 @@ const (
 var errPrimaryHung = errors.New("another decoy has answered an input that it has not")
 
 // detectHang runs before a replacement is sent any input.
-func (m *Machine) detectHang() {
-	if m.primary == nil || m.tier == protocol.Full {
+func (fd *failoverDriver) detectHang() {
+	if fd.primary == nil || fd.tier == protocol.Full {
 		return
 	}
-	x, replacement := m.findSilentExchange(), m.legs.findRole(roleReplacement)
+	x, replacement := fd.findSilentExchange(), fd.legs.findRole(roleReplacement)
 	switch {
-	case replacement == nil && (x == nil || x.submitOffset < m.failover.hangOffset):
+	case replacement == nil && (x == nil || x.submitOffset < fd.failover.hangOffset):
 	case replacement == nil:
-		if m.scheduleWakeup(x.submitTime + hangTimeout); m.now >= x.submitTime+hangTimeout {
-			m.failover.hangOffset, m.failover.deadline = m.options.Transcript.Size(), m.now+failoverTimeout
-			if m.verifyReadOnly() {
-				m.openHangFollower()
+		if fd.scheduleWakeup(x.submitTime + hangTimeout); fd.now >= x.submitTime+hangTimeout {
+			fd.failover.hangOffset, fd.failover.deadline = fd.options.Transcript.Size(), fd.now+failoverTimeout
+			if fd.verifyReadOnly() {
+				fd.openHangFollower()
 			}
 		}
-	case x == nil || x.submitOffset >= m.failover.hangOffset || !m.verifyReadOnly() || replacement.decoy == m.primary.decoy || m.now >= m.failover.deadline:
-		m.releaseFollower(replacement)
+	case x == nil || x.submitOffset >= fd.failover.hangOffset || !fd.verifyReadOnly() || replacement.decoy == fd.primary.decoy || fd.now >= fd.failover.deadline:
+		fd.releaseFollower(replacement)
 	default:
-		m.scheduleWakeup(m.failover.deadline)
+		fd.scheduleWakeup(fd.failover.deadline)
 	}
 }
 
 // verifyReadOnly reports whether a replay would leave nothing on its decoy. A write of a
 // discarded one can stay on a shared server, and make the replay of a real failover diverge.
-func (m *Machine) verifyReadOnly() bool {
-	return m.scanTranscript(m.failover.readOnlyEnd, m.options.Transcript.Size(), func(offset int64, direction protocol.Direction, message protocol.Message) bool {
-		m.failover.readOnlyEnd = offset
-		return direction == protocol.Output || m.semantics.IsReadOnly(message)
+func (fd *failoverDriver) verifyReadOnly() bool {
+	return fd.scanTranscript(fd.failover.readOnlyEnd, fd.options.Transcript.Size(), func(offset int64, direction protocol.Direction, message protocol.Message) bool {
+		fd.failover.readOnlyEnd = offset
+		return direction == protocol.Output || fd.semantics.IsReadOnly(message)
 	})
 }
 
-func (m *Machine) openHangFollower() {
-	m.voters.extendHorizon()
-	if !slices.ContainsFunc(m.legs, func(l *leg) bool { return l.isVoter() && l.isOpen() && l.decoy != m.primary.decoy }) {
-		m.openFollower(roleReplacement)
+func (fd *failoverDriver) openHangFollower() {
+	fd.voters.extendHorizon()
+	if !slices.ContainsFunc(fd.legs, func(l *leg) bool { return l.isVoter() && l.isOpen() && l.decoy != fd.primary.decoy }) {
+		fd.openFollower(roleReplacement)
 	}
 }
 
 // replaceHungPrimary fails the primary only once a follower can be promoted in its place.
-func (m *Machine) replaceHungPrimary() {
-	x := m.findSilentExchange()
-	if x == nil || x.submitOffset >= m.failover.hangOffset {
+func (fd *failoverDriver) replaceHungPrimary() {
+	x := fd.findSilentExchange()
+	if x == nil || x.submitOffset >= fd.failover.hangOffset {
 		return
 	}
-	for _, l := range m.legs {
+	for _, l := range fd.legs {
 		if !l.isVoter() && l.role != roleReplacement {
 			continue
 		}
 		l.verifyOpenExchanges()
-		if c := l.ensureChannel(x.channel); l.isFollower() && m.isPromotable(l) && c.actual.endCount > 0 {
-			if m.scheduleWakeup(c.arrivalTime + hangMargin); m.now >= c.arrivalTime+hangMargin {
-				m.failLeg(m.primary, errPrimaryHung)
+		if c := l.ensureChannel(x.channel); l.isFollower() && fd.isPromotable(l) && c.actual.endCount > 0 {
+			if fd.scheduleWakeup(c.arrivalTime + hangMargin); fd.now >= c.arrivalTime+hangMargin {
+				fd.failures.failLeg(fd.primary, errPrimaryHung)
 				return
 			}
 		}
@@ -79,15 +79,15 @@ func (m *Machine) replaceHungPrimary() {
 }
 
 // findSilentExchange returns the oldest command for which a third-party primary has no output, or nil.
-func (m *Machine) findSilentExchange() *exchange {
-	if m.primary == nil || m.tier == protocol.Full {
+func (fd *failoverDriver) findSilentExchange() *exchange {
+	if fd.primary == nil || fd.tier == protocol.Full {
 		return nil
 	}
-	index := slices.IndexFunc(m.exchanges, func(x *exchange) bool {
-		return x.submitted && !x.answered && x == m.exchanges.findOldestExchange(x.channel)
+	index := slices.IndexFunc(fd.exchanges, func(x *exchange) bool {
+		return x.submitted && !x.answered && x == fd.exchanges.findOldestExchange(x.channel)
 	})
-	if index < 0 || m.closeReason != "" || !m.isReproducible() || m.primary.getQueuedSize() > 0 || !m.pool.IsExternal(m.primary.decoy) {
+	if index < 0 || fd.closeReason != "" || !fd.isReproducible() || fd.primary.getQueuedSize() > 0 || !fd.pool.IsExternal(fd.primary.decoy) {
 		return nil
 	}
-	return m.exchanges[index]
+	return fd.exchanges[index]
 }

@@ -45,37 +45,37 @@ func DecodeExcerpt(payload []byte) (entries []ExcerptEntry, _ error) {
 }
 
 // observeExcerpts replaces applyLogEntries for a visit whose log has transcripts. The caller replays those in each new slot.
-func (m *Machine) observeExcerpts() {
-	status := m.visit.status
+func (vk *visitKeeper) observeExcerpts() {
+	status := vk.visit.status
 	if !status.HasHiddenWrites {
 		return
 	}
-	if m.pinCause == "" && (status.HasUnloggedWrites || m.log.version < status.Version && m.primary != nil && m.primary.hasInput) {
-		m.pinSession("only its decoy has the writes of the visit's other connections")
+	if vk.pinCause == "" && (status.HasUnloggedWrites || vk.log.version < status.Version && vk.primary != nil && vk.primary.hasInput) {
+		vk.pinSession("only its decoy has the writes of the visit's other connections")
 	}
-	if m.log.version < status.Version {
-		m.log.version = status.Version
-		m.releaseFollowers((*leg).isFollower)
+	if vk.log.version < status.Version {
+		vk.log.version = status.Version
+		vk.releaseFollowers((*leg).isFollower)
 	}
 }
 
 // admitHiddenWrite reports whether the visit is pinned to the primary, and the log can take the next output of x.
-func (m *Machine) admitHiddenWrite(x *exchange, output protocol.Message) bool {
-	v, h := &m.visit, &m.visit.hidden
+func (vk *visitKeeper) admitHiddenWrite(x *exchange, output protocol.Message) bool {
+	v, h := &vk.visit, &vk.visit.hidden
 	if x.confirmsHiddenWrite(output) {
 		if v.isStale {
-			m.resolveStaleWrite()
+			vk.resolveStaleWrite()
 			return false
 		}
-		size := uint64(m.options.Transcript.Size()-h.loggedOffset) + uint64(protocol.ComputeEncodedSize(output)+len(x.command))
-		hasDeltas := m.log.accepted.count > 0 || m.log.hasForeignDeltas
-		h.isUnlogged = h.isUnlogged || m.pinCause != "" || hasDeltas || size > min(excerptSizeLimit, v.status.RemainingSize)
+		size := uint64(vk.options.Transcript.Size()-h.loggedOffset) + uint64(protocol.ComputeEncodedSize(output)+len(x.command))
+		hasDeltas := vk.log.accepted.count > 0 || vk.log.hasForeignDeltas
+		h.isUnlogged = h.isUnlogged || vk.pinCause != "" || hasDeltas || size > min(excerptSizeLimit, v.status.RemainingSize)
 		v.hasWritten, h.isSet = true, true
-		if !h.isUnlogged && (!m.acquireToken() || !m.log.isCurrent(v.status.Version)) {
+		if !h.isUnlogged && (!vk.acquireToken() || !vk.log.isCurrent(v.status.Version)) {
 			return false
 		}
 	}
-	return !h.isSet || v.isStale || m.options.Visit.PinDecoy(m.primary.decoy, !h.isUnlogged)
+	return !h.isSet || v.isStale || vk.options.Visit.PinDecoy(vk.primary.decoy, !h.isUnlogged)
 }
 
 func (x *exchange) confirmsHiddenWrite(output protocol.Message) bool {
@@ -83,34 +83,34 @@ func (x *exchange) confirmsHiddenWrite(output protocol.Message) bool {
 }
 
 // logHiddenWrite is given each delivered output, once the transcript has it.
-func (m *Machine) logHiddenWrite(x *exchange, output protocol.Message) {
-	h := &m.visit.hidden
-	if m.tier == protocol.Full || !x.confirmsHiddenWrite(output) || h.isUnlogged {
+func (vk *visitKeeper) logHiddenWrite(x *exchange, output protocol.Message) {
+	h := &vk.visit.hidden
+	if vk.tier == protocol.Full || !x.confirmsHiddenWrite(output) || h.isUnlogged {
 		return
 	}
 	var excerpt []byte
-	isComplete := m.pinCause == "" && m.scanTranscript(h.loggedOffset, m.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
+	isComplete := vk.pinCause == "" && vk.scanTranscript(h.loggedOffset, vk.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
 		excerpt = binary.AppendUvarint(append(excerpt, byte(direction)), uint64(protocol.ComputeEncodedSize(message)))
 		excerpt = protocol.AppendMessage(excerpt, message)
 		return true
 	})
 	if !isComplete {
-		m.markUnlogged()
+		vk.closer.markUnlogged()
 		return
 	}
-	h.loggedOffset = m.options.Transcript.Size()
-	m.log.version++
-	m.options.Visit.AppendExcerpt(m.log.version, excerpt)
+	h.loggedOffset = vk.options.Transcript.Size()
+	vk.log.version++
+	vk.options.Visit.AppendExcerpt(vk.log.version, excerpt)
 }
 
 // abandonHiddenWrites runs at the close. A write without a reply may still have taken effect.
-func (m *Machine) abandonHiddenWrites() {
-	if m.tier == protocol.Cheap && m.primary != nil && !m.visit.isStale && slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.hasHiddenWrite && x.submitted }) {
-		m.markUnlogged()
+func (cl *closer) abandonHiddenWrites() {
+	if cl.tier == protocol.Cheap && cl.primary != nil && !cl.visit.isStale && slices.ContainsFunc(cl.exchanges, func(x *exchange) bool { return x.hasHiddenWrite && x.submitted }) {
+		cl.markUnlogged()
 	}
 }
 
-func (m *Machine) markUnlogged() {
-	m.visit.hidden.isSet, m.visit.hidden.isUnlogged = true, true
-	m.options.Visit.PinDecoy(m.primary.decoy, false)
+func (cl *closer) markUnlogged() {
+	cl.visit.hidden.isSet, cl.visit.hidden.isUnlogged = true, true
+	cl.options.Visit.PinDecoy(cl.primary.decoy, false)
 }

@@ -27,7 +27,7 @@ func (m *Machine) CloseAsIdle(now time.Duration, reason string, notices []protoc
 		}
 	}
 	m.now = now
-	if m.beginClose(reason); m.closeDeadline > now+hangUpTimeout {
-		m.closeDeadline = now + hangUpTimeout
+	if m.closer.beginClose(reason); m.closer.closeDeadline > now+hangUpTimeout {
+		m.closer.closeDeadline = now + hangUpTimeout
 	}
 }

@@ -85,89 +85,89 @@ func (m *Machine) HandleInput(input protocol.Message) {
 func (m *Machine) GetQueuedInputSize() int { return m.inputs.size }
 
 // dispatchInputs sends queued inputs to the primary, in the order of each channel.
-func (m *Machine) dispatchInputs() {
-	if m.inputs.isOutOfBandFirst {
-		m.dispatchOutOfBandInputs()
+func (dp *dispatcher) dispatchInputs() {
+	if dp.inputs.isOutOfBandFirst {
+		dp.dispatchOutOfBandInputs()
 	}
-	head := &m.inputs.head
-	for m.isAcceptingInput() && m.primary.unsentSize < sendWindow {
+	head := &dp.inputs.head
+	for dp.isAcceptingInput() && dp.primary.unsentSize < sendWindow {
 		if !head.isSet {
-			head.message, head.isSet = m.takeUnblockedInput()
+			head.message, head.isSet = dp.takeUnblockedInput()
 		}
-		if dispatchTime := m.getDispatchTime(head); m.now < dispatchTime {
-			m.scheduleWakeup(dispatchTime)
+		if dispatchTime := dp.getDispatchTime(head); dp.now < dispatchTime {
+			dp.scheduleWakeup(dispatchTime)
 			return
 		}
-		if !m.admitInput(head.message) {
+		if !dp.keeper.admitInput(head.message) {
 			return
 		}
-		m.changed = true
-		if m.tier == protocol.Cheap && !head.isClassified {
-			m.classifyInput(head)
+		dp.changed = true
+		if dp.tier == protocol.Cheap && !head.isClassified {
+			dp.classifyInput(head)
 			continue
 		}
-		m.dispatchInput(head)
-		m.inputs.size -= head.message.Size()
-		m.effects.Consume(head.message)
+		dp.dispatchInput(head)
+		dp.inputs.size -= head.message.Size()
+		dp.effects.Consume(head.message)
 		*head = headInput{}
 	}
 }
 
-func (m *Machine) isAcceptingInput() bool {
-	return m.primary != nil && m.primary.isOpen() && !m.handoff.phase.isHolding()
+func (dp *dispatcher) isAcceptingInput() bool {
+	return dp.primary != nil && dp.primary.isOpen() && !dp.handoff.phase.isHolding()
 }
 
 func (e *environment) isRisky(input protocol.Message) bool {
 	return input.Has(protocol.Submit) && e.rules.IsRisky(input.Command)
 }
 
-func (m *Machine) classifyInput(head *headInput) {
+func (dp *dispatcher) classifyInput(head *headInput) {
 	var trigger *rules.Trigger
 	if head.message.Has(protocol.Submit) {
-		trigger = m.rules.ClassifyCommand(head.message.Command)
+		trigger = dp.rules.ClassifyCommand(head.message.Command)
 	}
-	if trigger == nil && m.exchanges.findInterrupted(head.message) != nil {
-		trigger = m.rules.GetTypeAheadTrigger()
+	if trigger == nil && dp.exchanges.findInterrupted(head.message) != nil {
+		trigger = dp.rules.GetTypeAheadTrigger()
 	}
-	if trigger == nil && head.message.Has(protocol.Submit) && m.racesWithBlockedProgram(head.message) {
-		trigger = m.rules.InspectOutput(protocol.Message{Flags: protocol.Unsupported | protocol.Approximate})
+	if trigger == nil && head.message.Has(protocol.Submit) && dp.racesWithBlockedProgram(head.message) {
+		trigger = dp.rules.InspectOutput(protocol.Message{Flags: protocol.Unsupported | protocol.Approximate})
 	}
-	head.isClassified, head.isTrigger, head.isRisky = true, trigger != nil, m.isRisky(head.message)
-	m.debt.observeInput(head.message, m.isAnswered(), m.inputs.hasRequests[head.message.Channel] || isFileAccess(head.message))
+	head.isClassified, head.isTrigger, head.isRisky = true, trigger != nil, dp.isRisky(head.message)
+	dp.debt.observeInput(head.message, dp.isAnswered(), dp.inputs.hasRequests[head.message.Channel] || isFileAccess(head.message))
 	if trigger != nil {
-		m.debt.observeTrigger()
-		m.beginHold(phaseHoldingTrigger, trigger, head.message.Command, 0)
+		dp.debt.observeTrigger()
+		dp.beginHold(phaseHoldingTrigger, trigger, head.message.Command, 0)
 	}
 }
 
-func (m *Machine) dispatchOutOfBandInputs() {
-	if !m.isAcceptingInput() || len(m.inputs.outOfBand) == 0 {
+func (dp *dispatcher) dispatchOutOfBandInputs() {
+	if !dp.isAcceptingInput() || len(dp.inputs.outOfBand) == 0 {
 		return
 	}
 	// An emulator has nothing to cancel, but its reply may yet move the query to a full machine.
-	if m.tier == protocol.Cheap && m.primary.isSynchronous && !m.isAnswered() && !m.inputs.isOutOfBandFirst {
+	if dp.tier == protocol.Cheap && dp.primary.isSynchronous && !dp.isAnswered() && !dp.inputs.isOutOfBandFirst {
 		return
 	}
-	for _, input := range m.inputs.outOfBand {
-		m.primary.sendMessage(input)
+	for _, input := range dp.inputs.outOfBand {
+		dp.primary.sendMessage(input)
 	}
-	m.inputs.outOfBand, m.inputs.isOutOfBandFirst, m.inputs.hasSentOutOfBand = nil, false, true
+	dp.inputs.outOfBand, dp.inputs.isOutOfBandFirst, dp.inputs.hasSentOutOfBand = nil, false, true
 }
 
 // getDispatchTime returns when the primary may be sent head, or Never if that
 // depends on an event.
-func (m *Machine) getDispatchTime(head *headInput) time.Duration {
+func (dp *dispatcher) getDispatchTime(head *headInput) time.Duration {
 	input := head.message
 	switch {
-	case !head.isSet, len(m.exchanges) >= pipelineLimit && !input.Has(protocol.Continue):
+	case !head.isSet, len(dp.exchanges) >= pipelineLimit && !input.Has(protocol.Continue):
 		return Never
-	case m.tier == protocol.Full || head.isClassified:
+	case dp.tier == protocol.Full || head.isClassified:
 		return 0
-	case input.Has(protocol.Script) && !m.primary.hasGreeted:
+	case input.Has(protocol.Script) && !dp.primary.hasGreeted:
 		return Never
 	}
-	dispatchTime := m.getThrottleTime(input)
-	if x := m.exchanges.findInterrupted(input); x != nil {
+	dispatchTime := dp.getThrottleTime(input)
+	if x := dp.exchanges.findInterrupted(input); x != nil {
 		dispatchTime = max(dispatchTime, x.releaseTime+typeAheadTimeout)
 	}
 	return dispatchTime
@@ -183,59 +183,54 @@ func (list exchangeList) findInterrupted(input protocol.Message) *exchange {
 	return nil
 }
 
-func (m *Machine) dispatchInput(head *headInput) {
+func (dp *dispatcher) dispatchInput(head *headInput) {
 	if head.message.Has(protocol.Script) {
-		m.beginScriptLine(head)
+		dp.beginScriptLine(head)
 	}
 	input := head.message
-	m.inputs.trackChannel(&input)
-	m.inputs.activityTime = m.now
-	m.inputs.hasRaw = m.inputs.hasRaw || input.Kind == protocol.KindRaw
+	dp.inputs.trackChannel(&input)
+	dp.inputs.activityTime = dp.now
+	dp.inputs.hasRaw = dp.inputs.hasRaw || input.Kind == protocol.KindRaw
 	if input.Kind == protocol.KindCloseWrite {
-		m.sendHalfClose()
-		m.inputs.halfClosed, m.inputs.hasSentHalfClose = true, true
-		for _, x := range m.exchanges {
-			m.recordHalfClose(x.channel)
+		dp.sendHalfClose()
+		dp.inputs.halfClosed, dp.inputs.hasSentHalfClose = true, true
+		for _, x := range dp.exchanges {
+			dp.recordHalfClose(x.channel)
 		}
 		return
 	}
-	m.observeIdleInput(input)
-	x := m.joinExchange(input)
+	dp.observeIdleInput(input)
+	x := dp.joinExchange(input)
 	if x != nil && !x.hasInput {
-		x.inputOffset, x.hasInput = m.options.Transcript.Size(), true
+		x.inputOffset, x.hasInput = dp.options.Transcript.Size(), true
 	}
-	m.sendInput(m.primary, input, len(m.exchanges) == 1)
-	m.appendEntry(protocol.Input, input)
-	if m.tier == protocol.Full {
-		m.speculation.executedEnd = m.options.Transcript.Size()
+	dp.sendInput(dp.primary, input, len(dp.exchanges) == 1)
+	dp.appendEntry(protocol.Input, input)
+	if dp.tier == protocol.Full {
+		dp.replayer.speculation.executedEnd = dp.options.Transcript.Size()
 		return
 	}
-	if x != nil && m.options.Retention && m.pool.IsExternal(m.primary.decoy) && !m.inputs.hasRaw && !m.semantics.IsReadOnly(input) {
+	if x != nil && dp.options.Retention && dp.pool.IsExternal(dp.primary.decoy) && !dp.inputs.hasRaw && !dp.semantics.IsReadOnly(input) {
 		x.hasHiddenWrite = true
 	}
 	var latency time.Duration
 	if x != nil && isTimed(input) {
-		latency = m.latency.DrawLatency(input)
-		m.scheduleRelease(x, input, latency)
+		latency = dp.latency.DrawLatency(input)
+		dp.scheduleRelease(x, input, latency)
 	}
-	m.addReplayTime(input, latency)
-	m.voters.bulkSize += len(input.Data)
-	if m.voters.followJobs(input); m.now < m.voters.jobEndTime || input.Has(protocol.Submit) && input.Has(protocol.Continue) && input.Has(protocol.Stream) {
-		m.debt.phase = debtUnknown
+	dp.addReplayTime(input, latency)
+	dp.voters.bulkSize += len(input.Data)
+	if dp.voters.followJobs(input); dp.now < dp.voters.jobEndTime || input.Has(protocol.Submit) && input.Has(protocol.Continue) && input.Has(protocol.Stream) {
+		dp.debt.phase = debtUnknown
 	}
 	if x != nil {
 		x.isFlushed = input.Has(protocol.Flush)
 	}
 	if x != nil && x.hasRiskyRest {
-		m.voters.extendHorizon()
+		dp.voters.extendHorizon()
 	}
-	m.inputs.extendRiskyTransfer(x, input, head.isRisky)
-	if m.inputs.extendRiskyCommand(input, head.isRisky) && x != nil {
-		m.beginVote(x)
+	dp.inputs.extendRiskyTransfer(x, input, head.isRisky)
+	if dp.inputs.extendRiskyCommand(input, head.isRisky) && x != nil {
+		dp.voting.beginVote(x)
 	}
-}
-
-func (m *Machine) sendHalfClose() {
-	m.primary.hasHalfClose = true
-	m.primary.sendMessage(protocol.Message{Kind: protocol.KindCloseWrite, Flags: protocol.Continue})
 }

@@ -9,8 +9,8 @@
 //	A decoy may answer the attacker only if it produced, or was verified
 //	against, every byte that the attacker has been sent so far.
 //
-// The Machine coordinates parts that have no pointer to it: each leg verifies and times its
-// own replay, and deltaLog tracks the visit's log.
+// The Machine only routes events to the parts in parts.go, which have no pointer to it and call each
+// other in one direction. Each leg verifies and times its own replay, and debtState decides when that starts.
 // role.go has the roles of legs and the phases of a handoff, with their
 // transitions. Functions named is, has, needs, get, find or count change nothing;
 // a step that waits for a time says so with scheduleWakeup.

@@ -20,12 +20,12 @@ func TestFailoverClosesASessionThatNoDecoyReproduces(t *testing.T) {
 		h.machine.HandleDelivered(h.machine.undeliveredSize)
 		h.printOnChannel(0, 0, "", protocol.End)
 		h.machine.HandleLegClosed(h.now, 0, errDecoyCrashed)
-		for h.advanceClock(0); h.machine.primary == nil && !h.machine.finished; h.advanceClock(time.Millisecond) {
+		for h.advanceClock(0); h.machine.primary == nil && !h.machine.closer.finished; h.advanceClock(time.Millisecond) {
 			id := h.machine.nextLegID - 1
 			h.openLeg(id)
 			h.sendReply(id, replies.replayed)
 		}
-		if !h.machine.finished {
+		if !h.machine.closer.finished {
 			t.Errorf("%s: a replacement that differs was promoted", name)
 		}
 	}

@@ -98,142 +98,111 @@ func isMarker(entry transcript.Entry) bool {
 	return entry.Message.Kind == protocol.KindDelta && !entry.Message.IsTransientDelta()
 }
 
-func (m *Machine) getJointRole(l *leg) jointRole {
-	if j := &m.visit.joint; l.id == j.legID && l.role == roleTarget {
-		return j.role
-	}
-	return jointNone
-}
-
-// needsJointReplay reports whether a handoff by itself would close other connections.
-func (m *Machine) needsJointReplay() bool {
-	v := &m.visit
-	return v.status.Joint.HasPeers && (!m.isLeaderOfVisit() || m.isHandoffOptional()) && !v.joint.hasFailed && !m.isHandoffDeclined() &&
-		m.handoff.phase.isPending() && m.HoldsToken() && m.hasConfirmedToken()
-}
-
-// isHandoffOptional reports whether a handoff would serve only to reunite a split visit.
-func (m *Machine) isHandoffOptional() bool {
-	return !m.handoff.isRequired && m.visit.status.IsSplit && !m.visit.isStale
-}
-
-// isHandoffDeclined reports whether such a handoff is known to leave another connection behind.
-func (m *Machine) isHandoffDeclined() bool { return m.visit.reunion.hasFailed && m.isHandoffOptional() }
-
-// beginJointRole precedes the opening of l, a target.
-func (m *Machine) beginJointRole(l *leg, role jointRole, replayID string) {
-	m.visit.joint = jointState{
-		role: role, legID: m.nextLegID, replayID: replayID, hasFailed: m.visit.joint.hasFailed, releaseDeadline: m.visit.joint.releaseDeadline,
-		cursor: jointCursor{needsCheck: role == jointLeader}, changeTime: m.now, // The leader's first check records the slot's baseline.
-	}
-	l.lease, l.allowsParallelReplay = leaseClaimed, false
-}
-
 // endJointRole releases the target. Its slot ends with the last participant's.
-func (m *Machine) endJointRole() {
-	j := &m.visit.joint
+func (jr *jointReplayer) endJointRole() {
+	j := &jr.visit.joint
 	if j.replayID != "" {
-		j.releaseDeadline = m.now + slotReleaseTimeout
-		m.options.Visit.CancelJointReplay(j.replayID)
+		j.releaseDeadline = jr.now + slotReleaseTimeout
+		jr.options.Visit.CancelJointReplay(j.replayID)
 	}
-	j.role, m.changed = jointNone, true
-	m.releaseFollowers(func(l *leg) bool { return l.id == j.legID })
+	j.role, jr.changed = jointNone, true
+	jr.releaseFollowers(func(l *leg) bool { return l.id == j.legID })
 }
 
-func (m *Machine) advanceJointReplay() {
-	j, status := &m.visit.joint, m.visit.status.Joint
-	if !m.options.Retention || m.tier == protocol.Full || m.visit.isStale {
+func (jr *jointReplayer) advanceJointReplay() {
+	j, status := &jr.visit.joint, jr.visit.status.Joint
+	if !jr.options.Retention || jr.tier == protocol.Full || jr.visit.isStale {
 		return
 	}
 	if status.Peers != j.observed {
-		j.observed, j.changeTime = status.Peers, m.now
+		j.observed, j.changeTime = status.Peers, jr.now
 	}
-	switch target := m.legs.findLeg(j.legID); {
+	switch target := jr.legs.findLeg(j.legID); {
 	case j.role != jointNone && j.hasMoved:
-		m.endJointRole()
+		jr.endJointRole()
 	case j.role == jointLeader:
-		m.leadJointReplay(target)
+		jr.leadJointReplay(target)
 	case j.role == jointParticipant:
-		m.followJointReplay(target)
-	case m.needsJointReplay():
-		m.releaseFullFollowers() // They have applied the other connections' deltas.
+		jr.followJointReplay(target)
+	case jr.needsJointReplay():
+		jr.keeper.releaseFullFollowers() // They have applied the other connections' deltas.
 	case status.IsInvited && status.ID != j.replayID && !status.IsCanceled && !status.IsCommitted:
-		m.joinReplay(status.ID)
+		jr.joinReplay(status.ID)
 	}
 }
 
-func (m *Machine) joinReplay(replayID string) {
-	m.visit.joint.replayID = replayID
+func (jr *jointReplayer) joinReplay(replayID string) {
+	jr.visit.joint.replayID = replayID
 	switch {
-	case !m.isReplayable():
-		m.options.Visit.LeaveJointReplay()
-	case m.options.Visit.JoinReplay(replayID):
-		m.releaseFullFollowers()
-		target := m.newFollower(roleTarget)
-		m.beginJointRole(target, jointParticipant, replayID)
-		m.openLeg(target)
-		m.changed = true
+	case !jr.isReplayable():
+		jr.options.Visit.LeaveJointReplay()
+	case jr.options.Visit.JoinReplay(replayID):
+		jr.keeper.releaseFullFollowers()
+		target := jr.newFollower(roleTarget)
+		jr.beginJointRole(target, jointParticipant, replayID)
+		jr.openLeg(target)
+		jr.changed = true
 	default:
-		m.options.Visit.CancelJointReplay(replayID)
+		jr.options.Visit.CancelJointReplay(replayID)
 	}
 }
 
-func (m *Machine) leadJointReplay(target *leg) {
-	j, status := &m.visit.joint, m.visit.status.Joint
+func (jr *jointReplayer) leadJointReplay(target *leg) {
+	j, status := &jr.visit.joint, jr.visit.status.Joint
 	switch {
-	case !m.HoldsToken():
-		m.endJointRole()
+	case !jr.HoldsToken():
+		jr.endJointRole()
 	case status.ID == j.replayID && status.IsCanceled:
-		m.visit.reunion.hasFailed = true
-		m.endJointRole()
-	case target != nil && status.ID == j.replayID && j.replayID != "" && !status.Peers.HasJoined && m.isJointReplayStalled(target, jointReplayTimeout):
-		m.options.Visit.RemoveAbsentPeers(j.replayID)
-		m.visit.reunion.hasFailed = true
-		m.endJointRole()
-	case target == nil || j.replayID != "" && m.isJointReplayStalled(target, jointReplayTimeout):
-		j.hasFailed = j.replayID != "" && !m.isHandoffOptional()
-		m.visit.reunion.hasFailed = m.visit.reunion.hasFailed || j.replayID != ""
-		m.endJointRole()
+		jr.visit.reunion.hasFailed = true
+		jr.endJointRole()
+	case target != nil && status.ID == j.replayID && j.replayID != "" && !status.Peers.HasJoined && jr.isJointReplayStalled(target, jointReplayTimeout):
+		jr.options.Visit.RemoveAbsentPeers(j.replayID)
+		jr.visit.reunion.hasFailed = true
+		jr.endJointRole()
+	case target == nil || j.replayID != "" && jr.isJointReplayStalled(target, jointReplayTimeout):
+		j.hasFailed = j.replayID != "" && !jr.isHandoffOptional()
+		jr.visit.reunion.hasFailed = jr.visit.reunion.hasFailed || j.replayID != ""
+		jr.endJointRole()
 	case j.replayID == "" && target.isOpen():
-		j.replayID, j.changeTime, m.changed = m.options.Visit.BeginJointReplay(target.id), m.now, true
-		m.handoff.holdDeadline = max(m.handoff.holdDeadline, m.now+2*jointReplayTimeout) // It leaves time for a replay alone.
+		j.replayID, j.changeTime, jr.changed = jr.options.Visit.BeginJointReplay(target.id), jr.now, true
+		jr.handoff.holdDeadline = max(jr.handoff.holdDeadline, jr.now+2*jointReplayTimeout) // It leaves time for a replay alone.
 	case target.isCaughtUp() && !target.hasHeadInput:
-		m.reportJointProgress(target, j.cursor.version)
+		jr.replayer.reportJointProgress(target, j.cursor.version)
 	}
 }
 
-func (m *Machine) followJointReplay(target *leg) {
-	j, status := &m.visit.joint, m.visit.status.Joint
+func (jr *jointReplayer) followJointReplay(target *leg) {
+	j, status := &jr.visit.joint, jr.visit.status.Joint
 	switch {
 	case status.ID == j.replayID && status.IsCommitted: // FollowVisit comes next.
-	case status.ID != j.replayID || m.HoldsToken() && m.hasConfirmedToken(): // The leader may commit before it sees IsCanceled.
-		m.endJointRole()
+	case status.ID != j.replayID || jr.HoldsToken() && jr.hasConfirmedToken(): // The leader may commit before it sees IsCanceled.
+		jr.endJointRole()
 	case target == nil:
-		m.options.Visit.LeaveJointReplay()
-		m.endJointRole()
-	case m.isJointReplayStalled(target, 2*jointReplayTimeout): // The leader's proxy may be lost.
-		m.endJointRole()
+		jr.options.Visit.LeaveJointReplay()
+		jr.endJointRole()
+	case jr.isJointReplayStalled(target, 2*jointReplayTimeout): // The leader's proxy may be lost.
+		jr.endJointRole()
 	case target.isOpen() && !j.reported.HasJoined:
-		j.reported.HasJoined, m.changed = true, true
-		m.options.Visit.ReportProgress(j.replayID, j.reported)
+		j.reported.HasJoined, jr.changed = true, true
+		jr.options.Visit.ReportProgress(j.replayID, j.reported)
 	case target.isCaughtUp():
-		if target.verifyOpenExchanges(); target.replay.mismatch != nil && m.isJointReplayStalled(target, jointReplayTimeout/2) {
-			m.dropDivergedFollower(target, target.replay.mismatch)
-		} else if m.waitForOpenExchanges(target) {
-			m.reportJointProgress(target, j.cursor.version)
+		if target.verifyOpenExchanges(); target.replay.mismatch != nil && jr.isJointReplayStalled(target, jointReplayTimeout/2) {
+			jr.dropDivergedFollower(target, target.replay.mismatch)
+		} else if jr.replayer.waitForOpenExchanges(target) {
+			jr.replayer.reportJointProgress(target, j.cursor.version)
 		}
 	}
 }
 
-func (m *Machine) isJointReplayStalled(target *leg, timeout time.Duration) bool {
-	deadline := max(m.visit.joint.changeTime+timeout, target.getReplayDeadline(timeout))
-	m.scheduleWakeup(deadline)
-	return m.now >= deadline
+func (jr *jointReplayer) isJointReplayStalled(target *leg, timeout time.Duration) bool {
+	deadline := max(jr.visit.joint.changeTime+timeout, target.getReplayDeadline(timeout))
+	jr.scheduleWakeup(deadline)
+	return jr.now >= deadline
 }
 
 // reportJointProgress waits until the slot has finished everything that l has sent it.
-func (m *Machine) reportJointProgress(l *leg, reachedVersion uint64) {
-	j := &m.visit.joint
+func (rp *replayer) reportJointProgress(l *leg, reachedVersion uint64) {
+	j := &rp.visit.joint
 	if l.replay.isAwaiting() || j.replayID == "" {
 		return
 	}
@@ -247,24 +216,24 @@ func (m *Machine) reportJointProgress(l *leg, reachedVersion uint64) {
 	}
 	if len(l.check.pending) == 0 && progress != j.reported {
 		j.reported = progress
-		m.options.Visit.ReportProgress(j.replayID, progress)
+		rp.options.Visit.ReportProgress(j.replayID, progress)
 	}
 }
 
 // getPeerProgress returns no progress until the caller's status is that of the session's replay.
-func (m *Machine) getPeerProgress() JointProgress {
-	if status := m.visit.status.Joint; status.ID != "" && status.ID == m.visit.joint.replayID && !status.IsCanceled {
+func (rp *replayer) getPeerProgress() JointProgress {
+	if status := rp.visit.status.Joint; status.ID != "" && status.ID == rp.visit.joint.replayID && !status.IsCanceled {
 		return status.Peers
 	}
 	return JointProgress{}
 }
 
 // waitForPeers reports whether the slot is at the version at which entry, an input of l, was first run.
-func (m *Machine) waitForPeers(l *leg, entry transcript.Entry) (isReached bool) {
-	role, c, peers := m.getJointRole(l), &m.visit.joint.cursor, m.getPeerProgress()
+func (rp *replayer) waitForPeers(l *leg, entry transcript.Entry) (isReached bool) {
+	role, c, peers := rp.getJointRole(l), &rp.visit.joint.cursor, rp.getPeerProgress()
 	reachedVersion := c.version
 	switch isForeign := isMarker(entry) && !entry.Message.IsExpectedDelta(); {
-	case role == jointNone || m.visit.isStale:
+	case role == jointNone || rp.visit.isStale:
 		return true
 	case isForeign && role == jointLeader:
 		reachedVersion++
@@ -273,19 +242,19 @@ func (m *Machine) waitForPeers(l *leg, entry transcript.Entry) (isReached bool) 
 		return true
 	case role == jointParticipant && peers.WrittenVersion < c.foreignVersion:
 	default:
-		isReached = isMarker(entry) || peers.ReachedVersion > c.version || !m.precedesOwnMarker(l)
+		isReached = isMarker(entry) || peers.ReachedVersion > c.version || !rp.precedesOwnMarker(l)
 	}
-	if !isReached && l.waitForProgress(transcript.Entry{Time: entry.Time, Message: protocol.Message{Flags: protocol.Submit}}, m.hasDiverged()) {
-		m.reportJointProgress(l, reachedVersion)
+	if !isReached && l.waitForProgress(transcript.Entry{Time: entry.Time, Message: protocol.Message{Flags: protocol.Submit}}, rp.hasDiverged()) {
+		rp.reportJointProgress(l, reachedVersion)
 	}
 	return isReached
 }
 
 // precedesOwnMarker reports whether the next entry of the log after the offset of l is the session's.
-func (m *Machine) precedesOwnMarker(l *leg) bool {
-	c := &m.visit.joint.cursor
-	for c.scanOffset = max(c.scanOffset, l.replay.offset); c.scanOffset < m.options.Transcript.Size(); {
-		entry, nextOffset, err := m.options.Transcript.Read(c.scanOffset)
+func (rp *replayer) precedesOwnMarker(l *leg) bool {
+	c := &rp.visit.joint.cursor
+	for c.scanOffset = max(c.scanOffset, l.replay.offset); c.scanOffset < rp.options.Transcript.Size(); {
+		entry, nextOffset, err := rp.options.Transcript.Read(c.scanOffset)
 		if err != nil || isMarker(entry) { // The replay fails at the same error.
 			return err == nil && entry.Message.IsExpectedDelta()
 		}
@@ -295,8 +264,8 @@ func (m *Machine) precedesOwnMarker(l *leg) bool {
 }
 
 // passMarker follows the replay of entry by l.
-func (m *Machine) passMarker(l *leg, entry transcript.Entry) {
-	role, c := m.getJointRole(l), &m.visit.joint.cursor
+func (rp *replayer) passMarker(l *leg, entry transcript.Entry) {
+	role, c := rp.getJointRole(l), &rp.visit.joint.cursor
 	if role == jointNone || !isMarker(entry) {
 		return
 	}
@@ -309,9 +278,9 @@ func (m *Machine) passMarker(l *leg, entry transcript.Entry) {
 }
 
 // replayPeerDelta reports whether input, another connection's delta, is made in the slot by a leg other than l.
-func (m *Machine) replayPeerDelta(l *leg, input protocol.Message) (isMade bool) {
-	role := m.getJointRole(l)
-	if role == jointLeader && m.getPeerProgress().WrittenVersion > m.visit.joint.cursor.version {
+func (rp *replayer) replayPeerDelta(l *leg, input protocol.Message) (isMade bool) {
+	role := rp.getJointRole(l)
+	if role == jointLeader && rp.getPeerProgress().WrittenVersion > rp.visit.joint.cursor.version {
 		delta, _ := protocol.DecodeDelta(input.Data) // applyLogEntries has encoded it.
 		l.check.isDue = true
 		l.sendMessage(protocol.NewExpectedDelta(delta.Operations))
@@ -321,19 +290,19 @@ func (m *Machine) replayPeerDelta(l *leg, input protocol.Message) (isMade bool) 
 }
 
 // awaitsPeers reports whether target must not yet be promoted, for the sake of other connections.
-func (m *Machine) awaitsPeers(target *leg) bool {
-	switch peers := m.getPeerProgress(); m.getJointRole(target) {
+func (rp *replayer) awaitsPeers(target *leg) bool {
+	switch peers := rp.getPeerProgress(); rp.getJointRole(target) {
 	case jointLeader:
-		return !peers.IsSynchronized || peers.ReachedVersion < m.log.version
+		return !peers.IsSynchronized || peers.ReachedVersion < rp.log.version
 	case jointParticipant:
-		return !m.visit.isStale
+		return !rp.visit.isStale
 	default:
-		return m.needsJointReplay() || m.isHandoffDeclined()
+		return rp.needsJointReplay() || rp.isHandoffDeclined()
 	}
 }
 
 // hasJointTarget reports whether the session has been verified in the slot that has become the visit's.
-func (m *Machine) hasJointTarget() bool {
-	j, status := &m.visit.joint, m.options.Visit.GetStatus().Joint
-	return j.role == jointParticipant && !j.hasMoved && status.ID == j.replayID && status.IsCommitted && m.legs.findLeg(j.legID) != nil
+func (jr *jointReplayer) hasJointTarget() bool {
+	j, status := &jr.visit.joint, jr.options.Visit.GetStatus().Joint
+	return j.role == jointParticipant && !j.hasMoved && status.ID == j.replayID && status.IsCommitted && jr.legs.findLeg(j.legID) != nil
 }

@@ -122,120 +122,96 @@ func (list legList) changeRoles(from, to legRole) {
 	}
 }
 
-func (m *Machine) openLeg(l *leg) {
-	exclude := slices.Clone(m.handoff.divergedDecoys)
+func (cv *conversation) openLeg(l *leg) {
+	exclude := slices.Clone(cv.handoff.divergedDecoys)
 	if l.role == roleReplacement {
-		exclude = append(exclude, m.failover.divergedDecoys...)
+		exclude = append(exclude, cv.failover.divergedDecoys...)
 	}
-	for _, other := range m.legs {
+	for _, other := range cv.legs {
 		// A new connection to a straggler's decoy is not behind the late reply,
 		// but three distinct decoys come first.
-		if other.isOpen() && other.role != roleRetired && (!other.isVoter() || m.isResponsive(other) || m.legs.countVotingDecoys() <= voterCount) {
+		if other.isOpen() && other.role != roleRetired && (!other.isVoter() || cv.isResponsive(other) || cv.legs.countVotingDecoys() <= voterCount) {
 			exclude = append(exclude, other.decoy)
 		}
 	}
-	l.environment, l.id = m.environment, m.nextLegID
-	m.nextLegID++
-	m.legs = append(m.legs, l)
-	m.effects.OpenLeg(l.id, l.tier, l.lease == leaseSpeculative, exclude)
+	l.environment, l.id = cv.environment, cv.nextLegID
+	cv.nextLegID++
+	cv.legs = append(cv.legs, l)
+	cv.effects.OpenLeg(l.id, l.tier, l.lease == leaseSpeculative, exclude)
 }
 
-func (m *Machine) openPrimary() {
-	m.primary = &leg{role: rolePrimary, tier: m.tier}
-	m.openLeg(m.primary)
+func (cv *conversation) openPrimary() {
+	cv.primary = &leg{role: rolePrimary, tier: cv.tier}
+	cv.openLeg(cv.primary)
 }
 
-func (m *Machine) openFollower(role legRole) {
-	l := m.newFollower(role)
-	if role == roleTarget && m.needsJointReplay() {
-		m.beginJointRole(l, jointLeader, "")
+func (cv *conversation) openFollower(role legRole) {
+	l := cv.newFollower(role)
+	if role == roleTarget && cv.needsJointReplay() {
+		cv.beginJointRole(l, jointLeader, "")
 	}
-	m.openLeg(l)
-	m.changed = true
+	cv.openLeg(l)
+	cv.changed = true
 }
 
-func (m *Machine) newFollower(role legRole) *leg {
-	l := &leg{role: role, tier: m.tier, verifier: m.semantics.NewVerifier(), replay: replayState{progressTime: m.now, entryTime: m.now}}
+func (cv *conversation) newFollower(role legRole) *leg {
+	l := &leg{role: role, tier: cv.tier, verifier: cv.semantics.NewVerifier(), replay: replayState{progressTime: cv.now, entryTime: cv.now}}
 	if role == roleReserved || role == roleTarget {
-		l.tier, l.allowsParallelReplay = protocol.Full, !m.needsLockstep && !m.hasDiverged() && !m.visit.isStale
-		if m.handoff.phase == phaseNone {
+		l.tier, l.allowsParallelReplay = protocol.Full, !cv.needsLockstep && !cv.hasDiverged() && !cv.visit.isStale
+		if cv.handoff.phase == phaseNone {
 			l.lease = leaseSpeculative
 		}
 	}
 	return l
 }
 
-// closeLegs closes the legs that match. It replaces m.legs, so a caller may be
+// closeLegs closes the legs that match. It replaces cv.legs, so a caller may be
 // iterating over the old slice.
-func (m *Machine) closeLegs(match func(*leg) bool) {
-	if !slices.ContainsFunc(m.legs, match) {
+func (cv *conversation) closeLegs(match func(*leg) bool) {
+	if !slices.ContainsFunc(cv.legs, match) {
 		return
 	}
 	var remaining []*leg
-	for _, l := range m.legs {
+	for _, l := range cv.legs {
 		if match(l) {
 			l.setRole(roleClosed)
-			m.effects.CloseLeg(l.id)
+			cv.effects.CloseLeg(l.id)
 		} else {
 			remaining = append(remaining, l)
 		}
 	}
-	m.legs, m.changed = remaining, true
+	cv.legs, cv.changed = remaining, true
 }
 
-func (m *Machine) closeLeg(l *leg) { m.closeLegs(func(other *leg) bool { return other == l }) }
+func (cv *conversation) closeLeg(l *leg) { cv.closeLegs(func(other *leg) bool { return other == l }) }
 
 // releaseFollower closes l. A former primary is retired instead, if the commit
 // that replaced it is not yet durable.
-func (m *Machine) releaseFollower(l *leg) {
-	if l.successorEpoch > m.durableEpoch {
+func (cv *conversation) releaseFollower(l *leg) {
+	if l.successorEpoch > cv.durableEpoch {
 		l.setRole(roleRetired)
-		m.changed = true
+		cv.changed = true
 	} else {
-		m.closeLeg(l)
+		cv.closeLeg(l)
 	}
 }
 
-func (m *Machine) releaseFollowers(match func(*leg) bool) {
-	for _, l := range m.legs {
+func (cv *conversation) releaseFollowers(match func(*leg) bool) {
+	for _, l := range cv.legs {
 		if match(l) {
-			m.releaseFollower(l)
+			cv.releaseFollower(l)
 		}
-	}
-}
-
-// failLeg closes a leg that was refused or lost its decoy.
-func (m *Machine) failLeg(l *leg, err error) {
-	role, joint := l.role, m.getJointRole(l)
-	m.closeLeg(l)
-	switch {
-	case joint == jointParticipant && !m.visit.isStale:
-	case role == rolePrimary:
-		m.beginFailover(err)
-	case role == roleReserved || role == roleTarget:
-		m.handleTargetFailure(l, err)
-	case role == roleVoter && !l.isOpen() && m.voters.targetCount > voterCount:
-		m.voters.targetCount-- // the pool has no decoy for a spare
-	default:
-		if role == roleReplacement && m.primary == nil && l.id >= m.failover.firstLegID && l.isOpen() {
-			m.failover.lostCount++
-			m.failover.firstLegID = m.nextLegID
-		}
-		if role == roleReplacement && !l.isOpen() {
-			m.failover.divergedDecoys = nil
-		}
-		m.failover.retry.recordFailure(m.now)
 	}
 }
 
 // sendInput sends l its next input. isIsolated reports that no other exchange is open.
-func (m *Machine) sendInput(l *leg, input protocol.Message, isIsolated bool) {
+func (cv *conversation) sendInput(l *leg, input protocol.Message, isIsolated bool) {
 	l.hasInput = true
 	if l.hasHeadInput {
 		l.hasHeadInput = false
 		return
 	}
-	if !m.delimitsScripts(l) {
+	if !cv.delimitsScripts(l) {
 		input.Flags &^= protocol.Script
 	}
 	if l.tier == protocol.Full && l.isFollower() && input.Has(protocol.Interactive) {

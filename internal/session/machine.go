@@ -26,69 +26,28 @@ const (
 // Machine is the state of one session. It is not safe for concurrent use. The
 // Handle methods only record an event; Advance acts on it.
 type Machine struct {
-	*environment
-
-	tier      protocol.Tier
-	legs      legList
-	primary   *leg // nil during a failover
-	nextLegID LegID
-	// hasAttached is set once the first primary has reached a decoy.
-	hasAttached bool
-	// epoch counts promotions. No output is delivered while durableEpoch is lower.
-	epoch, durableEpoch uint32
-	// pinCause says why the session can have no follower. It is empty otherwise.
-	pinCause string
-	// needsLockstep is set once a replay that overlapped its commands has met a difference.
-	needsLockstep bool
-	// repliedOffset is the transcript's size after the last output other than echo.
-	repliedOffset int64
-
-	inputs          inputQueue
-	exchanges       exchangeList
-	undeliveredSize int
-	// deliveryIndex is that of the primary's channel whose output is delivered next.
-	deliveryIndex int
-
-	handoff     handoffState
-	speculation speculationState
-	debt        debtState
-	voters      voterState
-	failover    failoverState
-	visit       visitState
-	refusals    refusalState
-	log         deltaLog
-	// failureCount counts the primaries that failed since the last delivered output.
-	failureCount int
-	// firstIndependentLegID is the first leg that was opened after the last counted failure.
-	firstIndependentLegID LegID
-
-	// requestedClose is the closeReason of a session that waits for a last handoff.
-	requestedClose string
-	// closeReason is set once the conversation is over.
-	closeReason   string
-	closeCause    CloseCause
-	closeDeadline time.Duration
-	finished      bool
-	isDormant     bool
-}
-
-func newMachine(options Options) *Machine {
-	shared := newEnvironment(options)
-	return &Machine{
-		environment: shared, tier: protocol.Cheap,
-		inputs: inputQueue{environment: shared}, handoff: handoffState{environment: shared}, voters: voterState{environment: shared}, refusals: refusalState{environment: shared},
-		debt: debtState{environment: shared},
-	}
+	*conversation
+	closer     *closer
+	failures   *legFailures
+	keeper     *visitKeeper
+	replayer   *replayer
+	joint      *jointReplayer
+	voting     *voting
+	handoffs   *handoffDriver
+	failovers  *failoverDriver
+	dispatcher *dispatcher
+	deliverer  *deliverer
+	isDormant  bool
 }
 
 // New returns a machine that has asked for its first primary.
 func New(options Options) *Machine {
 	m := newMachine(options)
 	m.exchanges = []*exchange{{}} // the greeting
-	m.startVisit()
-	m.observeVisit()
+	m.keeper.startVisit()
+	m.keeper.observeVisit()
 	m.openPrimary()
-	m.reserveFollower()
+	m.handoffs.reserveFollower()
 	return m
 }
 
@@ -99,50 +58,50 @@ func (m *Machine) Advance(now time.Duration) time.Duration {
 		m.advanceDormant()
 		return Never
 	}
-	m.observeVisit()
+	m.keeper.observeVisit()
 	m.exchanges.observeVoteDeadlines(now)
 	undeliveredSize := m.undeliveredSize
-	for m.changed = true; m.changed && !m.finished; {
+	for m.changed = true; m.changed && !m.closer.finished; {
 		m.changed, m.deadline = false, Never
-		m.observeEmulation()
-		m.advanceLog()
+		m.replayer.observeEmulation()
+		m.keeper.advanceLog()
 		if m.tier == protocol.Cheap {
 			m.debt.advanceDue(m.inputs.activityTime, m.isAnswered())
 		}
 		// Followers verify a reply after HandleDelivered, or their number would
 		// show in its latency.
 		hasReplied := m.undeliveredSize > undeliveredSize
-		if !m.prepareReplacement() {
-			m.detectHang()
+		if !m.failovers.prepareReplacement() {
+			m.failovers.detectHang()
 		}
 		if !hasReplied {
-			m.replayFollowers()
-			m.replayCancels()
+			m.replayer.replayFollowers()
+			m.replayer.replayCancels()
 		} else if len(m.legs) > 1 || m.voters.targetCount > 0 {
 			m.scheduleWakeup(m.now + deferralLimit)
 		}
-		m.advanceJointReplay()
-		m.advanceHandoff()
+		m.joint.advanceJointReplay()
+		m.handoffs.advanceHandoff()
 		if m.closeReason == "" {
-			m.replaceHungPrimary()
-			m.replaceUnresponsivePrimary()
-			m.advanceFailover()
-			m.advanceScripts()
+			m.failovers.replaceHungPrimary()
+			m.failovers.replaceUnresponsivePrimary()
+			m.failovers.advanceFailover()
+			m.dispatcher.advanceScripts()
 			if !hasReplied {
-				m.manageVoters() // before a new entry makes every voter look late
+				m.voting.manageVoters() // before a new entry makes every voter look late
 			}
-			m.dispatchInputs()
-			m.dispatchOutOfBandInputs()
-			m.decideVotes()
-			m.deliverOutputs()
+			m.dispatcher.dispatchInputs()
+			m.dispatcher.dispatchOutOfBandInputs()
+			m.voting.decideVotes()
+			m.deliverer.deliverOutputs()
 		}
-		m.advanceToken()
-		m.advanceClose()
+		m.keeper.advanceToken()
+		m.closer.advanceClose()
 	}
-	if m.finished {
+	if m.closer.finished {
 		return Never
 	}
-	m.grantCredits()
+	m.deliverer.grantCredits()
 	return m.deadline
 }
 
@@ -161,7 +120,7 @@ func (m *Machine) HandleLegOpened(id LegID, decoyName string) {
 	}
 	l.decoy = decoyName
 	if l == m.primary {
-		m.failover, m.hasAttached = failoverState{}, true
+		m.failover, m.keeper.hasAttached = failoverState{}, true
 		m.effects.Record(event.Attach{Decoy: decoyName, Tier: string(l.tier), Leg: int(id)})
 	}
 }
@@ -175,21 +134,21 @@ func (m *Machine) HandleOutput(now time.Duration, id LegID, output protocol.Mess
 	switch {
 	case output.Kind == protocol.KindDelta:
 		l.replay.progressTime = now
-		m.handleDelta(l, output)
+		m.keeper.handleDelta(l, output)
 		return
 	case output.Kind == protocol.KindStateCheck:
 		m.now, l.replay.progressTime = now, now
-		m.handleVerdict(l, output)
+		m.replayer.handleVerdict(l, output)
 		return
 	case m.closeReason != "":
 		return
 	case len(l.channels) >= channelLimit:
-		m.failLeg(l, fmt.Errorf("the decoy has output on %d channels", len(l.channels)))
+		m.failures.failLeg(l, fmt.Errorf("the decoy has output on %d channels", len(l.channels)))
 		return
 	}
 	m.exchanges.observeVoteDeadlines(now)
 	output, l.replay.progressTime = l.convertBoundary(output), now
-	m.speculation.hasUnsupported = m.speculation.hasUnsupported || output.Has(protocol.Unsupported)
+	m.replayer.speculation.hasUnsupported = m.replayer.speculation.hasUnsupported || output.Has(protocol.Unsupported)
 	l.finishProbe(now, output)
 	c := l.ensureChannel(output.Channel)
 	c.actual.pushMessage(output)
@@ -208,7 +167,7 @@ func (m *Machine) HandleLegClosed(now time.Duration, id LegID, err error) {
 	case errors.Is(err, io.EOF) && l.isOpen():
 		l.ended = true
 	default:
-		m.failLeg(l, err)
+		m.failures.failLeg(l, err)
 	}
 }
 
@@ -226,7 +185,7 @@ func (m *Machine) HandleDelivered(size int) { m.undeliveredSize -= size }
 // HandleDisconnect reports that the attacker can no longer be reached.
 func (m *Machine) HandleDisconnect(now time.Duration, reason string) {
 	m.now = now
-	m.requestClose(reason)
+	m.closer.requestClose(reason)
 }
 
 // IsOutputQueueFull reports whether the caller must stop reading from leg id.
@@ -243,27 +202,27 @@ func (m *Machine) IsOutputQueueFull(id LegID) bool {
 }
 
 // appendEntry adds message to the transcript, or pins the session if it cannot.
-func (m *Machine) appendEntry(direction protocol.Direction, message protocol.Message) {
-	if m.pinCause != "" {
+func (cv *conversation) appendEntry(direction protocol.Direction, message protocol.Message) {
+	if cv.pinCause != "" {
 		return
 	}
 	if message.Kind == protocol.KindRaw {
-		m.pinSession("the session has data that its adapter cannot parse")
+		cv.pinSession("the session has data that its adapter cannot parse")
 		return
 	}
-	entryTime := m.now
+	entryTime := cv.now
 	if direction == protocol.Output && message.Has(protocol.Persistent) && !message.Has(protocol.End) {
-		entryTime = m.primary.ensureChannel(message.Channel).writeTime // A replay need not repeat a hold or a vote.
+		entryTime = cv.primary.ensureChannel(message.Channel).writeTime // A replay need not repeat a hold or a vote.
 	}
-	err := m.options.Transcript.Append(transcript.Entry{
+	err := cv.options.Transcript.Append(transcript.Entry{
 		Direction: direction,
-		Isolated:  len(m.exchanges) == 1,
+		Isolated:  len(cv.exchanges) == 1,
 		Time:      entryTime,
-		Debt:      m.debt.total,
+		Debt:      cv.debt.total,
 		Message:   message,
 	})
 	if err != nil {
-		m.pinSession(err.Error())
+		cv.pinSession(err.Error())
 	}
 }
 
@@ -281,17 +240,17 @@ func (e *environment) scanTranscript(startOffset, endOffset int64, accept func(o
 }
 
 // pinSession keeps the session on its primary for good.
-func (m *Machine) pinSession(cause string) {
-	m.pinCause = cause
-	m.effects.Record(event.Refusal{Request: "replay", Detail: cause})
-	m.releaseFollowers((*leg).isFollower)
-	m.changed = true
+func (cv *conversation) pinSession(cause string) {
+	cv.pinCause = cause
+	cv.effects.Record(event.Refusal{Request: "replay", Detail: cause})
+	cv.releaseFollowers((*leg).isFollower)
+	cv.changed = true
 }
 
 // isAnswered reports whether no reply is outstanding. A half-typed line has
 // none, and unparsed input may always have one.
-func (m *Machine) isAnswered() bool {
-	return !m.inputs.hasRaw && !slices.ContainsFunc(m.exchanges, func(x *exchange) bool {
+func (cv *conversation) isAnswered() bool {
+	return !cv.inputs.hasRaw && !slices.ContainsFunc(cv.exchanges, func(x *exchange) bool {
 		return !x.unsolicited && (!x.interactive || x.submitted)
 	})
 }

@@ -35,11 +35,11 @@ func TestSessionEndsOnlyOnceItsLastOutputIsWritten(t *testing.T) {
 	h.advanceClock(0)
 	h.sendReply(0, "bye")
 	h.machine.HandleLegClosed(h.now, 0, io.EOF)
-	if h.machine.Advance(time.Hour); h.machine.finished {
+	if h.machine.Advance(time.Hour); h.machine.closer.finished {
 		t.Fatal("the session has finished with unwritten output")
 	}
 	h.machine.HandleDelivered(h.machine.undeliveredSize)
-	if h.machine.Advance(time.Hour); !h.machine.finished {
+	if h.machine.Advance(time.Hour); !h.machine.closer.finished {
 		t.Error("the session has not finished")
 	}
 }

@@ -70,42 +70,42 @@ func (l *leg) isAhead(other *leg) bool {
 // applyProgressRule opens a competitor once every follower in role has stalled.
 // It replaces the previous competitor, and doubles the timeout. Unless the
 // attacker isWaiting, only a follower on a suspect host counts as stalled.
-func (m *Machine) applyProgressRule(c *contest, role legRole, isWaiting bool) {
-	leader, last := m.legs.rankFollowers(role)
-	if leader == nil || !isWaiting && (!leader.isSuspect() || m.pool.IsOverloaded()) {
+func (cv *conversation) applyProgressRule(c *contest, role legRole, isWaiting bool) {
+	leader, last := cv.legs.rankFollowers(role)
+	if leader == nil || !isWaiting && (!leader.isSuspect() || cv.pool.IsOverloaded()) {
 		return
 	}
-	if openTime := m.getCompetitorTime(c, leader); m.now < openTime {
-		m.scheduleWakeup(openTime)
+	if openTime := cv.getCompetitorTime(c, leader); cv.now < openTime {
+		cv.scheduleWakeup(openTime)
 		return
 	}
 	if leader.replay.mismatch != nil {
-		m.dropDivergedFollower(leader, leader.replay.mismatch)
+		cv.dropDivergedFollower(leader, leader.replay.mismatch)
 		return
 	}
-	c.startTime = m.now
+	c.startTime = cv.now
 	c.competitorCount++
-	m.openFollower(role) // before last is closed, so that its decoy is excluded
+	cv.openFollower(role) // before last is closed, so that its decoy is excluded
 	if last != leader {
-		m.releaseFollower(last)
+		cv.releaseFollower(last)
 	}
 }
 
 // getCompetitorTime returns when all followers in the role of leader will have stalled.
-func (m *Machine) getCompetitorTime(c *contest, leader *leg) time.Duration {
+func (cv *conversation) getCompetitorTime(c *contest, leader *leg) time.Duration {
 	if c.competitorCount == 0 && leader.isSuspect() {
-		return m.now
+		return cv.now
 	}
 	timeout := cheapStallTimeout
 	if leader.tier == protocol.Full {
-		timeout = max(c.timeout, fullStallTimeout) + m.pool.GetHoldExtension(leader.decoy)/2
+		timeout = max(c.timeout, fullStallTimeout) + cv.pool.GetHoldExtension(leader.decoy)/2
 	}
 	factor := time.Duration(1) << min(c.competitorCount, stallDoublingLimit)
-	if m.pool.IsOverloaded() {
+	if cv.pool.IsOverloaded() {
 		factor = max(factor, overloadStallFactor)
 	}
 	openTime := c.startTime + factor*timeout
-	for _, l := range m.legs {
+	for _, l := range cv.legs {
 		switch {
 		case l.role != leader.role || l.isSuspect():
 		case !l.isOpen(): // the pool hedges a slow open itself

@@ -8,27 +8,27 @@ import (
 )
 
 // promoteFollower makes follower the primary, and gives the old one oldRole.
-func (m *Machine) promoteFollower(follower *leg, cause string, oldRole legRole) {
-	m.assertPromotable(follower, cause)
-	if follower.tier == protocol.Full && m.options.Retention {
-		m.effects.RetainLeg(follower.id)
+func (cv *conversation) promoteFollower(follower *leg, cause string, oldRole legRole) {
+	cv.assertPromotable(follower, cause)
+	if follower.tier == protocol.Full && cv.options.Retention {
+		cv.effects.RetainLeg(follower.id)
 	}
-	if old := m.primary; old != nil {
+	if old := cv.primary; old != nil {
 		old.setRole(oldRole)
-		old.successorEpoch = m.epoch + 1
-		old.replay = replayState{offset: m.options.Transcript.Size(), progressTime: m.now, inputTime: m.now, verifiedCount: old.replay.verifiedCount}
+		old.successorEpoch = cv.epoch + 1
+		old.replay = replayState{offset: cv.options.Transcript.Size(), progressTime: cv.now, inputTime: cv.now, verifiedCount: old.replay.verifiedCount}
 		if old.isFollower() && old.verifier == nil {
-			old.verifier = m.semantics.NewVerifier()
+			old.verifier = cv.semantics.NewVerifier()
 		}
 	}
 	follower.setRole(rolePrimary)
-	m.primary, m.tier, m.changed = follower, follower.tier, true
-	if m.inputs.hasSentHalfClose && !follower.hasHalfClose {
-		m.sendHalfClose()
+	cv.primary, cv.tier, cv.changed = follower, follower.tier, true
+	if cv.inputs.hasSentHalfClose && !follower.hasHalfClose {
+		cv.sendHalfClose()
 	}
-	m.epoch++
-	m.effects.Commit(event.Commit{
-		Epoch:         m.epoch,
+	cv.epoch++
+	cv.effects.Commit(event.Commit{
+		Epoch:         cv.epoch,
 		Decoy:         follower.decoy,
 		Tier:          string(follower.tier),
 		Leg:           int(follower.id),
@@ -36,21 +36,21 @@ func (m *Machine) promoteFollower(follower *leg, cause string, oldRole legRole) 
 		VerifiedCount: follower.replay.verifiedCount,
 	})
 	if cause != event.CauseVote {
-		m.failover = failoverState{promotionTime: m.now}
+		cv.failover = failoverState{promotionTime: cv.now}
 	}
 }
 
 // assertPromotable panics, which ends only this session, unless the promotion
 // of follower keeps the package's invariant.
-func (m *Machine) assertPromotable(follower *leg, cause string) {
+func (cv *conversation) assertPromotable(follower *leg, cause string) {
 	switch {
-	case !m.isPromotable(follower) || m.pinCause != "":
+	case !cv.isPromotable(follower) || cv.pinCause != "":
 		panic(fmt.Sprintf("leg %d is promoted unverified, at offset %d of %d, with pinCause %q",
-			follower.id, follower.replay.offset, m.options.Transcript.Size(), m.pinCause))
+			follower.id, follower.replay.offset, cv.options.Transcript.Size(), cv.pinCause))
 	case follower.lease != leaseClaimed:
 		panic(fmt.Sprintf("leg %d is promoted before its claim is acknowledged", follower.id))
-	case cause == event.CauseFailover && m.primary != nil:
-		panic(fmt.Sprintf("leg %d replaces the live primary %d", follower.id, m.primary.id))
+	case cause == event.CauseFailover && cv.primary != nil:
+		panic(fmt.Sprintf("leg %d replaces the live primary %d", follower.id, cv.primary.id))
 	}
 }
 

@@ -42,14 +42,14 @@ func (r *refusalState) buildSubstitutes(x *exchange, refusal protocol.Message, h
 }
 
 // observeRefusal is given each delivered refusal.
-func (m *Machine) observeRefusal(x *exchange, refusal protocol.Message) {
-	r := &m.refusals
-	if m.tier == protocol.Full || m.pinCause != "" || r.isUnrepeatable {
+func (dl *deliverer) observeRefusal(x *exchange, refusal protocol.Message) {
+	r := &dl.refusals
+	if dl.tier == protocol.Full || dl.pinCause != "" || r.isUnrepeatable {
 		return
 	}
-	refused, substitutes := m.refusals.buildSubstitutes(x, refusal, m.inputs.hasTypeAhead)
+	refused, substitutes := dl.refusals.buildSubstitutes(x, refusal, dl.inputs.hasTypeAhead)
 	if substitutes == nil {
-		m.markUnrepeatable()
+		dl.markUnrepeatable()
 		return
 	}
 	if r.substitutes == nil {
@@ -59,14 +59,14 @@ func (m *Machine) observeRefusal(x *exchange, refusal protocol.Message) {
 	for index, substitute := range substitutes {
 		r.substitutes[refused.offsets[index]], r.size = substitute, r.size+substitute.Size()
 	}
-	m.releaseFollowers(func(l *leg) bool {
+	dl.releaseFollowers(func(l *leg) bool {
 		return l.tier == protocol.Full && l.isFollower() && (l.hasHeadInput || l.replay.offset > refused.offsets[0])
 	})
 }
 
-func (m *Machine) markUnrepeatable() {
-	m.refusals.isUnrepeatable = true
-	m.releaseFullFollowers()
+func (dl *deliverer) markUnrepeatable() {
+	dl.refusals.isUnrepeatable = true
+	dl.keeper.releaseFullFollowers()
 }
 
 // selectRefusedInputs returns the first input of x, or else the lines of the shell

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/verify"
 	"decoysplice/internal/session/transcript"
 )
@@ -71,63 +70,63 @@ type mismatch struct {
 	divergence *verify.Divergence
 }
 
-func (m *Machine) replayFollowers() {
-	for _, l := range m.legs {
+func (rp *replayer) replayFollowers() {
+	for _, l := range rp.legs {
 		if l.isFollower() && l.isOpen() && l.role != roleReserved {
-			m.handoff.claimLeg(l)
-			m.verifyDeltas(l)
-			m.replayTranscript(l)
+			rp.handoff.claimLeg(l)
+			rp.verifyDeltas(l)
+			rp.replayTranscript(l)
 		}
 	}
 }
 
 // replayTranscript moves follower l through the transcript until it has to wait.
-func (m *Machine) replayTranscript(l *leg) {
+func (rp *replayer) replayTranscript(l *leg) {
 	for l.isFollower() && l.unsentSize < sendWindow {
-		divergence := m.verifyReplies(l)
+		divergence := rp.verifyReplies(l)
 		if divergence != nil {
-			m.dropDivergedFollower(l, &mismatch{l.replay.awaited[0].channel, divergence})
+			rp.dropDivergedFollower(l, &mismatch{l.replay.awaited[0].channel, divergence})
 		}
 		if !l.isFollower() {
 			return
 		}
-		if l.replay.offset == m.options.Transcript.Size() || l.replay.isAwaiting() && !l.replay.transfer.isActive && !m.canOvertake(l) && !l.replay.awaitsOnlyIndependent() {
+		if l.replay.offset == rp.options.Transcript.Size() || l.replay.isAwaiting() && !l.replay.transfer.isActive && !rp.canOvertake(l) && !l.replay.awaitsOnlyIndependent() {
 			break
 		}
-		entry, nextOffset, err := m.options.Transcript.Read(l.replay.offset)
+		entry, nextOffset, err := rp.options.Transcript.Read(l.replay.offset)
 		if err != nil {
-			m.failLeg(l, err)
+			rp.failures.failLeg(l, err)
 			return
 		}
-		if l.replay.isAwaiting() && !m.canPipeline(l, entry) {
+		if l.replay.isAwaiting() && !rp.canPipeline(l, entry) {
 			break
 		}
-		isReplayed := m.replayEntry(l, entry)
+		isReplayed := rp.replayEntry(l, entry)
 		if !isReplayed {
 			break
 		}
-		l.replay.offset, l.replay.replayedTime, l.replay.progressTime, l.replay.mismatch = nextOffset, entry.Debt, m.now, nil
-		l.replay.entryTime = m.now
+		l.replay.offset, l.replay.replayedTime, l.replay.progressTime, l.replay.mismatch = nextOffset, entry.Debt, rp.now, nil
+		l.replay.entryTime = rp.now
 	}
 	if l.ended && l.isFollower() && (l.getQueuedSize() == 0 || l.replay.isAwaiting()) {
-		m.failLeg(l, errFollowerEnded)
+		rp.failures.failLeg(l, errFollowerEnded)
 	}
 }
 
 // replayEntry applies entry to follower l, unless it is too early for it.
-func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
+func (rp *replayer) replayEntry(l *leg, entry transcript.Entry) bool {
 	message := entry.Message
 	if entry.Direction == protocol.Output {
-		if !m.delimitsScripts(l) {
+		if !rp.delimitsScripts(l) {
 			message = restoreBoundary(message)
 		}
 		entry.Message = message
 		scriptLines := l.replay.ensureProgress(message.Channel).scriptLines
-		if !l.waitForSleep(entry, m.hasDiverged()) {
+		if !l.waitForSleep(entry, rp.hasDiverged()) {
 			return false
 		}
 		hasSleep := l.replay.ensureProgress(message.Channel).maySleep
-		message, isTruncated := m.truncateOutput(l, message)
+		message, isTruncated := rp.truncateOutput(l, message)
 		l.trackOutput(entry)
 		if message.Kind == protocol.KindNone && message.Flags == 0 {
 			return true
@@ -146,27 +145,27 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 		}
 		return true
 	}
-	if message.Has(protocol.Script) && !l.hasGreeted || l.isVoter() && m.isResting(l) && !message.IsExpectedDelta() {
+	if message.Has(protocol.Script) && !l.hasGreeted || l.isVoter() && rp.isResting(l) && !message.IsExpectedDelta() {
 		return false
 	}
-	if l.lease == leaseSpeculative && !message.IsExpectedDelta() && !m.debt.isDue(entry.Debt) {
+	if l.lease == leaseSpeculative && !message.IsExpectedDelta() && !rp.debt.isDue(entry.Debt) {
 		return false
 	}
-	if !m.waitForPeers(l, entry) {
+	if !rp.waitForPeers(l, entry) {
 		return false
 	}
 	if message.IsStateMessage() {
-		return m.replayStateEntry(l, entry)
+		return rp.replayStateEntry(l, entry)
 	}
-	if !m.mayReplay(l, message) {
-		m.releaseFollower(l)
+	if !rp.mayReplay(l, message) {
+		rp.releaseFollower(l)
 		return false
 	}
 	if reply := l.findClosing(message); reply != nil {
 		reply.closingInputs = append(reply.closingInputs, message)
 		return true
 	}
-	isReached := l.waitForProgress(entry, m.hasDiverged())
+	isReached := l.waitForProgress(entry, rp.hasDiverged())
 	if !isReached {
 		return false
 	}
@@ -182,29 +181,29 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 	if message.Has(protocol.Continue) && len(message.Data) == 0 && !l.ended && c.isAwaitingControlOutput() {
 		return false
 	}
-	isForwarded, isReplied := m.isEmulatedForward(l, message), l.replay.offset < m.repliedOffset
+	isForwarded, isReplied := rp.isEmulatedForward(l, message), l.replay.offset < rp.repliedOffset
 	if isForwarded && !isReplied && l.lease == leaseSpeculative {
 		return false
 	}
 	if l.replay.offset >= l.replay.transfer.batchEnd {
-		l.replay.transfer.isBatching = m.isBatchOpen(l, message)
+		l.replay.transfer.isBatching = rp.isBatchOpen(l, message)
 		if l.replay.transfer.isBatching {
 			return false
 		}
-		if m.speculation.isTransferring {
-			l.replay.transfer.batchEnd = m.options.Transcript.Size()
+		if rp.speculation.isTransferring {
+			l.replay.transfer.batchEnd = rp.options.Transcript.Size()
 		}
 	}
-	m.checkIdleState(l, entry)
-	l.trackInput(entry, m.tier, m.hasDiverged())
+	rp.checkIdleState(l, entry)
+	l.trackInput(entry, rp.tier, rp.hasDiverged())
 	l.replay.isFlushed = message.Has(protocol.Flush)
-	message = m.refusals.getReplayedInput(l, message)
+	message = rp.refusals.getReplayedInput(l, message)
 	// An emulator also runs its background jobs by that time.
-	if l.tier == protocol.Full || m.now-entry.Time > reportedLag || l.isSynchronous && m.voters.jobEndTime > 0 {
+	if l.tier == protocol.Full || rp.now-entry.Time > reportedLag || l.isSynchronous && rp.voters.jobEndTime > 0 {
 		protocol.SetOriginalTime(&message, entry.Time)
 	}
 	if l.tier == protocol.Full {
-		message.Flags |= m.getReplayFlags(l, message)
+		message.Flags |= rp.getReplayFlags(l, message)
 	}
 	if isForwarded && isReplied {
 		message.Flags |= protocol.Repeated
@@ -216,12 +215,12 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 	if p := &l.replay.parallel; l.isIndependent(entry) {
 		p.isRunning, p.channel, p.hasOverlapped = true, message.Channel, p.hasOverlapped || l.replay.isAwaiting()
 	}
-	m.sendInput(l, message, entry.Isolated && !l.replay.isAwaiting())
+	rp.sendInput(l, message, entry.Isolated && !l.replay.isAwaiting())
 	return true
 }
 
 // verifyReplies verifies the awaited replies that have arrived.
-func (m *Machine) verifyReplies(l *leg) *verify.Divergence {
+func (rp *replayer) verifyReplies(l *leg) *verify.Divergence {
 	for l.replay.isAwaiting() {
 		oldest := l.replay.awaited[0]
 		if oldest.isTruncated {
@@ -233,16 +232,16 @@ func (m *Machine) verifyReplies(l *leg) *verify.Divergence {
 			return divergence
 		}
 		if oldest.isOvertaken && l.verifier.HasTranslation() {
-			m.needsLockstep = true // the later commands went out untranslated
-			m.releaseFollower(l)
+			rp.needsLockstep = true // the later commands went out untranslated
+			rp.releaseFollower(l)
 			return nil
 		}
 		for _, input := range oldest.closingInputs {
 			l.sendMessage(input)
 		}
 		l.replay.awaited = slices.Delete(l.replay.awaited, 0, 1)
-		if l.tier == protocol.Full && l.replay.offset > m.speculation.executedEnd {
-			m.speculation.executedEnd = l.replay.offset
+		if l.tier == protocol.Full && l.replay.offset > rp.speculation.executedEnd {
+			rp.speculation.executedEnd = l.replay.offset
 		}
 	}
 	return nil
@@ -360,38 +359,4 @@ func (l *leg) verifyOpenExchanges() {
 // isSynchronized reports whether the queued output of follower l is exactly what the attacker has not been sent.
 func (l *leg) isSynchronized() bool {
 	return l.isCaughtUp() && !slices.ContainsFunc(l.channels, func(c *channel) bool { return !c.expected.isEmpty() })
-}
-
-// isPromotable reports whether follower l satisfies the package's invariant.
-func (m *Machine) isPromotable(l *leg) bool { return l.isSynchronized() && m.isStateVerified(l) }
-
-func (m *Machine) dropDivergedFollower(l *leg, found *mismatch) {
-	c, divergence := found.channel, found.divergence
-	m.dropFollower(l, event.Divergence{Command: c.getCommand(), Diff: strings.TrimPrefix(divergence.Reason+"\n"+divergence.Diff, "\n")}, c.actual.getFirstReply())
-}
-
-// dropFollower records a divergence of l. reply is nil unless that is what differs.
-func (m *Machine) dropFollower(l *leg, details event.Divergence, reply []protocol.Message) {
-	details.Decoy = l.decoy
-	m.effects.Record(details)
-	if m.getJointRole(l) != jointNone { // Another connection may be the cause.
-		m.releaseFollower(l)
-		return
-	}
-	if l.role == roleReplacement && l.tier == protocol.Cheap && !slices.Contains(m.failover.divergedDecoys, l.decoy) {
-		m.failover.divergedDecoys = append(m.failover.divergedDecoys, l.decoy)
-	}
-	m.releaseFollower(l)
-	if l.replay.parallel.hasOverlapped {
-		m.needsLockstep = true
-	} else if l.tier != m.tier {
-		m.handoff.divergedDecoys = append(m.handoff.divergedDecoys, l.decoy)
-		m.handoff.lastDivergence = details
-	} else if _, rule := m.rules.JudgeReply(reply); rule == "" {
-		// A giveaway is a fault of one decoy. Any other difference is likely
-		// to recur on the next one.
-		m.failover.divergenceCount++
-	} else if m.primary == nil {
-		m.failover.retry.recordFailure(m.now)
-	}
 }

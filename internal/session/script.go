@@ -67,12 +67,6 @@ func (q *inputQueue) findScript(channelNumber uint32) *script {
 	return nil
 }
 
-// delimitsScripts is false in the full tier, where a program may wait for stdin
-// in a way that no boundary reports.
-func (m *Machine) delimitsScripts(l *leg) bool {
-	return l.reportsBoundaries && m.tier == protocol.Cheap
-}
-
 // convertBoundary returns output as the machine queues it.
 func (l *leg) convertBoundary(output protocol.Message) protocol.Message {
 	switch {
@@ -98,23 +92,23 @@ func restoreBoundary(output protocol.Message) protocol.Message {
 }
 
 // advanceScripts stops waiting for the boundaries that may never come.
-func (m *Machine) advanceScripts() {
-	for _, s := range m.inputs.scripts {
-		if s.phase != scriptRunning || m.primary == nil {
+func (dp *dispatcher) advanceScripts() {
+	for _, s := range dp.inputs.scripts {
+		if s.phase != scriptRunning || dp.primary == nil {
 			continue
 		}
-		if !m.delimitsScripts(m.primary) || s.isInterrupted && m.now >= s.submitTime+typeAheadTimeout {
-			s.phase, m.inputs.hasTypeAhead = scriptUndelimited, true
+		if !dp.delimitsScripts(dp.primary) || s.isInterrupted && dp.now >= s.submitTime+typeAheadTimeout {
+			s.phase, dp.inputs.hasTypeAhead = scriptUndelimited, true
 		} else if s.isInterrupted {
-			m.scheduleWakeup(s.submitTime + typeAheadTimeout)
+			dp.scheduleWakeup(s.submitTime + typeAheadTimeout)
 		}
 	}
-	m.inputs.scripts = slices.DeleteFunc(m.inputs.scripts, func(s *script) bool { return s.phase == scriptEnded && len(s.waiting) == 0 })
+	dp.inputs.scripts = slices.DeleteFunc(dp.inputs.scripts, func(s *script) bool { return s.phase == scriptEnded && len(s.waiting) == 0 })
 }
 
 // takeInput removes the oldest input that does not wait for a line of a script.
-func (m *Machine) takeInput() (input protocol.Message, found bool) {
-	queue, hasWaiting := &m.inputs, len(m.inputs.blockedChannels) > 0
+func (dp *dispatcher) takeInput() (input protocol.Message, found bool) {
+	queue, hasWaiting := &dp.inputs, len(dp.inputs.blockedChannels) > 0
 	for _, s := range queue.scripts {
 		if len(s.waiting) > 0 && s.phase != scriptRunning {
 			s.riskyCount = max(s.riskyCount-1, 0)
@@ -123,24 +117,24 @@ func (m *Machine) takeInput() (input protocol.Message, found bool) {
 		hasWaiting = hasWaiting || len(s.waiting) > 0
 	}
 	for len(queue.messages) > 0 {
-		if next := queue.messages[0]; next.Kind == protocol.KindCloseWrite && (hasWaiting || m.overtakesRequest(next)) {
+		if next := queue.messages[0]; next.Kind == protocol.KindCloseWrite && (hasWaiting || dp.overtakesRequest(next)) {
 			queue.halfClosed = true
 			break
 		}
 		input = popMessage(&queue.messages)
-		s := m.inputs.findScript(input.Channel)
+		s := dp.inputs.findScript(input.Channel)
 		// A signal is not ordered with stdin. A close is, since the lines before it still run.
 		isControl := !input.Has(protocol.Script) && input.Kind != protocol.KindRaw
 		if s == nil || s.phase != scriptRunning || isControl && (len(input.Data) > 0 || len(s.waiting) == 0) {
 			return input, true
 		}
 		s.waiting, hasWaiting = append(s.waiting, input), true
-		if m.isRisky(input) {
-			s.riskyCount, m.changed = len(s.waiting), true
-			m.voters.activateVoters()
+		if dp.isRisky(input) {
+			s.riskyCount, dp.changed = len(s.waiting), true
+			dp.voters.activateVoters()
 		}
 		if isControl {
-			s.isInterrupted, m.changed = true, true
+			s.isInterrupted, dp.changed = true, true
 		}
 	}
 	return protocol.Message{}, false
@@ -154,44 +148,44 @@ func popMessage(queue *[]protocol.Message) protocol.Message {
 
 // beginScriptLine opens the exchange of head, which has the Script flag. It
 // clears that flag unless the primary is to report a boundary.
-func (m *Machine) beginScriptLine(head *headInput) {
+func (dp *dispatcher) beginScriptLine(head *headInput) {
 	input := &head.message
-	s, isOpen := m.inputs.findScript(input.Channel), m.exchanges.findNewestExchange(input.Channel) != nil
+	s, isOpen := dp.inputs.findScript(input.Channel), dp.exchanges.findNewestExchange(input.Channel) != nil
 	// The exchange that started the shell is open, unless the channel has ended.
-	if s == nil && isOpen && m.delimitsScripts(m.primary) {
-		s = &script{channel: input.Channel, startOffset: m.options.Transcript.Size()}
-		m.inputs.scripts = append(m.inputs.scripts, s)
+	if s == nil && isOpen && dp.delimitsScripts(dp.primary) {
+		s = &script{channel: input.Channel, startOffset: dp.options.Transcript.Size()}
+		dp.inputs.scripts = append(dp.inputs.scripts, s)
 	}
 	if s != nil && s.phase != scriptEnded {
 		if !isOpen {
-			m.exchanges = append(m.exchanges, &exchange{channel: input.Channel})
+			dp.exchanges = append(dp.exchanges, &exchange{channel: input.Channel})
 		}
-		m.exchanges.findNewestExchange(input.Channel).unsolicited = false
+		dp.exchanges.findNewestExchange(input.Channel).unsolicited = false
 	}
-	if s == nil || s.phase != scriptIdle || !m.delimitsScripts(m.primary) {
+	if s == nil || s.phase != scriptIdle || !dp.delimitsScripts(dp.primary) {
 		input.Flags &^= protocol.Script
 		return
 	}
 	if s.batchCount == 0 {
-		s.isBatchShort = m.now > m.speculation.batchThrottleTime
+		s.isBatchShort = dp.now > dp.replayer.speculation.batchThrottleTime
 	}
-	isBatched := !head.isRisky && m.inputs.continuesBatch(s)
+	isBatched := !head.isRisky && dp.inputs.continuesBatch(s)
 	s.isRisky = s.isRisky || head.isRisky
 	head.isRisky = s.isRisky && input.Has(protocol.Submit)
 	if s.isRisky && !head.isRisky { // The EOF may complete the command.
-		m.exchanges.findNewestExchange(input.Channel).hasRiskyRest = true
+		dp.exchanges.findNewestExchange(input.Channel).hasRiskyRest = true
 	}
 	if isBatched {
 		input.Flags &^= protocol.Script
 		s.batchCount++
 	}
 	if input.ExpectsBoundary() {
-		m.speculation.batchThrottleTime = max(m.speculation.batchThrottleTime, m.now+time.Duration(s.batchCount)*batchedLineTimeout)
-		m.speculation.slowThrottleTime = max(m.speculation.slowThrottleTime, m.now+time.Duration(s.batchCount)*slowLineTimeout)
+		dp.replayer.speculation.batchThrottleTime = max(dp.replayer.speculation.batchThrottleTime, dp.now+time.Duration(s.batchCount)*batchedLineTimeout)
+		dp.replayer.speculation.slowThrottleTime = max(dp.replayer.speculation.slowThrottleTime, dp.now+time.Duration(s.batchCount)*slowLineTimeout)
 		if len(s.waiting) == 0 { // A client that waits for each reply outruns no target.
-			m.speculation.slowThrottleTime = 0
+			dp.replayer.speculation.slowThrottleTime = 0
 		}
-		s.phase, s.submitTime, s.batchCount = scriptRunning, m.now, 0
+		s.phase, s.submitTime, s.batchCount = scriptRunning, dp.now, 0
 	}
 }
 

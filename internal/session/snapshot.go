@@ -24,9 +24,6 @@ func (m *Machine) OmitLegs(isOmitted func(LegID) bool, encode func()) {
 	encode()
 }
 
-// IsAnswered reports whether no input awaits its reply.
-func (m *Machine) IsAnswered() bool { return m.isAnswered() && m.inputs.size == 0 }
-
 // IsPinned reports whether the transcript is incomplete, and so of no use.
 func (m *Machine) IsPinned() bool { return m.pinCause != "" }
 
@@ -54,7 +51,7 @@ func (m *Machine) HandleTakeover(now time.Duration) {
 	}
 	for _, x := range m.exchanges {
 		if x.vote != nil {
-			m.beginVote(x)
+			m.voting.beginVote(x)
 		}
 	}
 	if h := &m.handoff; h.phase.isHolding() {

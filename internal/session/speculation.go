@@ -40,47 +40,47 @@ type speculationState struct {
 
 // reserveFollower opens a full follower before the first input, so that a
 // trigger on the first command need not wait for one.
-func (m *Machine) reserveFollower() {
-	if m.options.Reservation && m.tier == protocol.Cheap && !m.visit.status.HasHiddenWrites && m.forecast.NeedsReservation() && !m.pool.IsOverloaded() {
-		m.openFollower(roleReserved)
+func (hd *handoffDriver) reserveFollower() {
+	if hd.options.Reservation && hd.tier == protocol.Cheap && !hd.visit.status.HasHiddenWrites && hd.forecast.NeedsReservation() && !hd.pool.IsOverloaded() {
+		hd.openFollower(roleReserved)
 	}
 }
 
 // advanceReservation starts the replay of a reserved follower, or closes it if
 // its session is idle or its host is suspect.
-func (m *Machine) advanceReservation() {
-	releaseTime := m.inputs.activityTime + reservationTimeout
-	switch l := m.legs.findRole(roleReserved); {
+func (hd *handoffDriver) advanceReservation() {
+	releaseTime := hd.inputs.activityTime + reservationTimeout
+	switch l := hd.legs.findRole(roleReserved); {
 	case l == nil:
-	case m.needsReplay():
+	case hd.needsReplay():
 		l.setRole(roleTarget)
-		m.changed = true
-	case l.isSuspect() || m.now >= releaseTime:
-		m.closeLeg(l)
+		hd.changed = true
+	case l.isSuspect() || hd.now >= releaseTime:
+		hd.closeLeg(l)
 	default:
-		m.scheduleWakeup(releaseTime)
+		hd.scheduleWakeup(releaseTime)
 	}
 }
 
 // needsReplay reports whether a full machine must follow the session from now on.
-func (m *Machine) needsReplay() bool {
-	return m.handoff.phase.isPending() || m.debt.due > 0 && !m.visit.status.HasHiddenWrites
+func (hd *handoffDriver) needsReplay() bool {
+	return hd.handoff.phase.isPending() || hd.debt.due > 0 && !hd.visit.status.HasHiddenWrites
 }
 
 // addReplayTime accounts for input, whose reply takes latency on a full machine.
-func (m *Machine) addReplayTime(input protocol.Message, latency time.Duration) {
-	s := &m.speculation
-	s.isTransferring = isFileAccess(input) || !isTimed(input) && len(input.Data) > 0 && len(m.exchanges) > 0
-	s.throttleTime = max(s.throttleTime, m.now+throttleFactor*m.debt.addInput(input, latency))
+func (dp *dispatcher) addReplayTime(input protocol.Message, latency time.Duration) {
+	s := &dp.replayer.speculation
+	s.isTransferring = isFileAccess(input) || !isTimed(input) && len(input.Data) > 0 && len(dp.exchanges) > 0
+	s.throttleTime = max(s.throttleTime, dp.now+throttleFactor*dp.debt.addInput(input, latency))
 }
 
 // getThrottleTime returns the time until which input waits for a target that has
 // fallen behind. Without it, a client with no think time would outrun the
 // replay, and the whole debt would surface as one stall at the trigger.
-func (m *Machine) getThrottleTime(input protocol.Message) time.Duration {
-	s := &m.speculation
-	target, _ := m.legs.rankFollowers(roleTarget)
-	script := m.inputs.findScript(input.Channel)
+func (dp *dispatcher) getThrottleTime(input protocol.Message) time.Duration {
+	s := &dp.replayer.speculation
+	target, _ := dp.legs.rankFollowers(roleTarget)
+	script := dp.inputs.findScript(input.Channel)
 	if script != nil && script.batchCount > 0 {
 		return 0
 	}
@@ -92,7 +92,7 @@ func (m *Machine) getThrottleTime(input protocol.Message) time.Duration {
 		slowTime = min(s.slowThrottleTime, target.getBatchDeadline())
 	}
 	switch {
-	case m.debt.due-target.replay.replayedTime <= throttleDebt: // That debt omits the batch which the target is running.
+	case dp.debt.due-target.replay.replayedTime <= throttleDebt: // That debt omits the batch which the target is running.
 		return slowTime
 	case target.isSuspect():
 		return s.throttleTime
@@ -123,24 +123,24 @@ func (l *leg) isReplayingSleep() bool {
 
 // observeEmulation advances emulatedEnd as soon as a reply has arrived, so that
 // its replay overlaps the pacing.
-func (m *Machine) observeEmulation() {
-	if m.primary == nil || m.speculation.hasUnsupported {
+func (rp *replayer) observeEmulation() {
+	if rp.primary == nil || rp.speculation.hasUnsupported {
 		return
 	}
-	hasReply := func(c *channel) bool { return c.number == m.exchanges[0].channel && c.actual.endCount > 0 }
-	if len(m.exchanges) == 0 && m.repliedOffset == m.options.Transcript.Size() || len(m.exchanges) == 1 && slices.ContainsFunc(m.primary.channels, hasReply) {
-		m.speculation.emulatedEnd = m.options.Transcript.Size()
+	hasReply := func(c *channel) bool { return c.number == rp.exchanges[0].channel && c.actual.endCount > 0 }
+	if len(rp.exchanges) == 0 && rp.repliedOffset == rp.options.Transcript.Size() || len(rp.exchanges) == 1 && slices.ContainsFunc(rp.primary.channels, hasReply) {
+		rp.speculation.emulatedEnd = rp.options.Transcript.Size()
 	}
 }
 
 // getReplayFlags returns what full follower l is told about input, the entry at its offset.
-func (m *Machine) getReplayFlags(l *leg, input protocol.Message) (flags protocol.Flags) {
-	s := &m.speculation
+func (rp *replayer) getReplayFlags(l *leg, input protocol.Message) (flags protocol.Flags) {
+	s := &rp.speculation
 	// A failed primary may never have received the inputs after its last reply.
-	if l.replay.offset < s.executedEnd && m.tier == protocol.Full && l.replay.offset < m.repliedOffset {
+	if l.replay.offset < s.executedEnd && rp.tier == protocol.Full && l.replay.offset < rp.repliedOffset {
 		flags = protocol.Repeated
 	}
-	if m.tier == protocol.Full || m.primary == nil || !m.primary.reportsBoundaries {
+	if rp.tier == protocol.Full || rp.primary == nil || !rp.primary.reportsBoundaries {
 		return flags
 	}
 	isText := isKeystroke(input) && !bytes.ContainsFunc(input.Data, unicode.IsControl)

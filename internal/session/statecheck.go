@@ -29,34 +29,29 @@ type checkState struct {
 	pending []bool
 }
 
-func (m *Machine) handleVerdict(l *leg, verdict protocol.Message) {
+func (rp *replayer) handleVerdict(l *leg, verdict protocol.Message) {
 	switch {
 	case len(l.check.pending) == 0:
-		m.failLeg(l, errors.New("the decoy has sent a verdict without a state check"))
+		rp.failures.failLeg(l, errors.New("the decoy has sent a verdict without a state check"))
 	case len(verdict.Data) > 0 && l.check.pending[0] && l.isFollower():
-		m.dropFollower(l, event.Divergence{Diff: "the state differs\n" + string(verdict.Data[:min(len(verdict.Data), verdictLimit)])}, nil)
+		rp.dropFollower(l, event.Divergence{Diff: "the state differs\n" + string(verdict.Data[:min(len(verdict.Data), verdictLimit)])}, nil)
 	default:
 		l.check.pending = l.check.pending[1:]
 	}
 }
 
 // verifyDeltas drops the deltas of follower l that the session has accepted from a primary.
-func (m *Machine) verifyDeltas(l *leg) {
-	if mayMatch := l.deltas.dropAccepted(m.log.accepted); !mayMatch {
-		m.dropFollower(l, event.Divergence{Diff: "the deltas differ"}, nil)
+func (rp *replayer) verifyDeltas(l *leg) {
+	if mayMatch := l.deltas.dropAccepted(rp.log.accepted); !mayMatch {
+		rp.dropFollower(l, event.Divergence{Diff: "the deltas differ"}, nil)
 	}
 }
 
-// isStateVerified reports whether l is known to have what the session has appended to the visit's log.
-func (m *Machine) isStateVerified(l *leg) bool {
-	return len(l.check.pending) == 0 && !l.check.hasUnconfirmedDeltas && (!l.isEmulator() || l.deltas.consumed == m.log.accepted && !m.visit.hidden.isSet)
-}
-
 // replayStateEntry applies entry, a delta or a quota, to follower l, unless it is too early for it.
-func (m *Machine) replayStateEntry(l *leg, entry transcript.Entry) bool {
+func (rp *replayer) replayStateEntry(l *leg, entry transcript.Entry) bool {
 	input := entry.Message
 	switch {
-	case m.visit.isStale && l.tier == protocol.Full: // The visit's slot has the log's state, and has moved on.
+	case rp.visit.isStale && l.tier == protocol.Full: // The visit's slot has the log's state, and has moved on.
 	case input.IsExpectedDelta():
 		isBackgroundWrite := input.Has(protocol.Persistent) && len(l.replay.channels) == 0 && entry.Time-l.replay.inputTime > shortMargin
 		if isBackgroundWrite && !l.waitUntil(entry.Time+l.replay.maximumLag+shortMargin) {
@@ -72,91 +67,91 @@ func (m *Machine) replayStateEntry(l *leg, entry transcript.Entry) bool {
 		}
 	case input.Kind == protocol.KindDelta && l.isEmulator() && l.deltas.writeLead != 0: // Writes keep their order in the log.
 		if l.deltas.writeLead > 0 {
-			m.dropFollower(l, event.Divergence{Diff: "a write precedes another connection's"}, nil)
+			rp.dropFollower(l, event.Divergence{Diff: "a write precedes another connection's"}, nil)
 		}
 		return false
-	case !l.waitForProgress(transcript.Entry{Time: entry.Time, Message: protocol.Message{Flags: protocol.Submit}}, m.hasDiverged()):
+	case !l.waitForProgress(transcript.Entry{Time: entry.Time, Message: protocol.Message{Flags: protocol.Submit}}, rp.hasDiverged()):
 		return false
-	case input.Kind == protocol.KindDelta && m.replayPeerDelta(l, input):
+	case input.Kind == protocol.KindDelta && rp.replayPeerDelta(l, input):
 	default:
-		m.checkIdleState(l, entry)
-		l.replay.dueTime = max(l.replay.dueTime, m.now) + entry.Debt - l.replay.replayedTime
-		m.sendStateInput(l, input)
+		rp.checkIdleState(l, entry)
+		l.replay.dueTime = max(l.replay.dueTime, rp.now) + entry.Debt - l.replay.replayedTime
+		rp.keeper.sendStateInput(l, input)
 		l.check.hasUnconfirmedDeltas = l.check.hasUnconfirmedDeltas || l.tier == protocol.Full && input.Kind == protocol.KindDelta
 	}
-	m.passMarker(l, entry)
+	rp.passMarker(l, entry)
 	return l.isFollower()
 }
 
 // isBusy reports whether the primary may be writing, so that no follower can be compared with it. A transfer counts as one command.
-func (m *Machine) isBusy(continuesTransfer bool) bool {
-	return m.now < m.voters.jobEndTime || continuesTransfer && m.speculation.isFileOpen || slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.submitted })
+func (rp *replayer) isBusy(continuesTransfer bool) bool {
+	return rp.now < rp.voters.jobEndTime || continuesTransfer && rp.speculation.isFileOpen || slices.ContainsFunc(rp.exchanges, func(x *exchange) bool { return x.submitted })
 }
 
 // observeIdleInput precedes the dispatch of input.
-func (m *Machine) observeIdleInput(input protocol.Message) {
-	if !m.isBusy(isFileAccess(input)) {
-		m.log.idleOffset = m.options.Transcript.Size()
+func (dp *dispatcher) observeIdleInput(input protocol.Message) {
+	if !dp.replayer.isBusy(isFileAccess(input)) {
+		dp.log.idleOffset = dp.options.Transcript.Size()
 	}
-	m.speculation.isFileOpen = isFileAccess(input)
+	dp.replayer.speculation.isFileOpen = isFileAccess(input)
 }
 
 // needsIdleCheck reports whether l is compared before entry, an input. A check takes a slot longer than most commands, and
 // it restores volatile contents without one. It therefore gets one only where the session may stay busy until the handoff.
-func (m *Machine) needsIdleCheck(l *leg, entry transcript.Entry) bool {
+func (rp *replayer) needsIdleCheck(l *leg, entry transcript.Entry) bool {
 	switch input := entry.Message; {
 	case !l.replay.isIdle():
 		return false
-	case input.Kind == protocol.KindQuota && m.getJointRole(l) != jointNone: // It does not wait for the peers.
+	case input.Kind == protocol.KindQuota && rp.getJointRole(l) != jointNone: // It does not wait for the peers.
 		return false
 	case l.tier != protocol.Full || input.IsStateMessage():
-		return len(l.replay.channels) == 0 && entry.Time >= m.voters.jobEndTime && !isFileAccess(input)
-	case !m.delimitsScripts(l) && input.Has(protocol.Submit) && m.inputs.findScript(input.Channel) != nil:
+		return len(l.replay.channels) == 0 && entry.Time >= rp.voters.jobEndTime && !isFileAccess(input)
+	case !rp.delimitsScripts(l) && input.Has(protocol.Submit) && rp.inputs.findScript(input.Channel) != nil:
 		return true // To l, the whole script is one command.
 	default:
-		return l.replay.offset == m.log.idleOffset && m.isBusy(true)
+		return l.replay.offset == rp.log.idleOffset && rp.isBusy(true)
 	}
 }
 
 // checkIdleState precedes the replay of entry, an input.
-func (m *Machine) checkIdleState(l *leg, entry transcript.Entry) {
+func (rp *replayer) checkIdleState(l *leg, entry transcript.Entry) {
 	input := entry.Message
-	if m.needsIdleCheck(l, entry) {
-		m.sendStateCheck(l)
+	if rp.needsIdleCheck(l, entry) {
+		rp.sendStateCheck(l)
 	}
 	if !input.IsStateMessage() {
 		l.confirmDeltas()
 	}
 	// An interrupted command may have run further than on the primary, which no delta shows.
-	l.check.isDue = l.check.isDue || isSignalKey(input) && m.log.accepted.count > 0 && !m.visit.isStale && l.tier == protocol.Full
+	l.check.isDue = l.check.isDue || isSignalKey(input) && rp.log.accepted.count > 0 && !rp.visit.isStale && l.tier == protocol.Full
 }
 
 // checkFinalState precedes the promotion of l, which is synchronized. Its progress in a running
 // command is known to be the primary's only if that sleeps, and has no undelivered output.
-func (m *Machine) checkFinalState(l *leg) {
+func (rp *replayer) checkFinalState(l *leg) {
 	isUnsettled := func(x *exchange) bool {
-		return x.submitted && (!x.maySleep || m.primary == nil || !m.primary.ensureChannel(x.channel).actual.isEmpty())
+		return x.submitted && (!x.maySleep || rp.primary == nil || !rp.primary.ensureChannel(x.channel).actual.isEmpty())
 	}
-	if !slices.ContainsFunc(m.exchanges, isUnsettled) && m.now >= m.voters.jobEndTime {
-		m.sendStateCheck(l)
+	if !slices.ContainsFunc(rp.exchanges, isUnsettled) && rp.now >= rp.voters.jobEndTime {
+		rp.sendStateCheck(l)
 	}
 	l.confirmDeltas()
 }
 
 // checkRestingState takes the check off a trigger's path, if the session has left l the time for it.
-func (m *Machine) checkRestingState(l *leg) {
-	if l.lease != leaseSpeculative || !l.check.isDue || m.debt.phase != debtIdle || !l.isCaughtUp() || m.isBusy(true) {
+func (rp *replayer) checkRestingState(l *leg) {
+	if l.lease != leaseSpeculative || !l.check.isDue || rp.debt.phase != debtIdle || !l.isCaughtUp() || rp.isBusy(true) {
 		return
 	}
-	checkTime := m.debt.replyTime + restingCheckDelay
-	if m.scheduleWakeup(checkTime); m.now >= checkTime {
-		m.sendStateCheck(l)
+	checkTime := rp.debt.replyTime + restingCheckDelay
+	if rp.scheduleWakeup(checkTime); rp.now >= checkTime {
+		rp.sendStateCheck(l)
 	}
 }
 
 // sendStateCheck does nothing after a handoff, since no delta describes the writes of a full machine.
-func (m *Machine) sendStateCheck(l *leg) {
-	if m.tier == protocol.Cheap && l.check.isDue && !l.hasHeadInput && m.getJointRole(l) != jointParticipant {
+func (rp *replayer) sendStateCheck(l *leg) {
+	if rp.tier == protocol.Cheap && l.check.isDue && !l.hasHeadInput && rp.getJointRole(l) != jointParticipant {
 		l.check = checkState{pending: append(l.check.pending, true)}
 		l.sendMessage(protocol.NewStateCheck())
 	}

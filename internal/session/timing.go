@@ -171,11 +171,11 @@ func (l *leg) waitForProgress(entry transcript.Entry, keepsDelays bool) (isReach
 }
 
 // waitForOpenExchanges reports whether l has had the time for the writes of running commands.
-func (m *Machine) waitForOpenExchanges(l *leg) (isReached bool) {
+func (rp *replayer) waitForOpenExchanges(l *leg) (isReached bool) {
 	waitStart := Never
-	if m.handoff.phase.isHolding() {
-		waitStart = m.handoff.holdStart
-		if head := m.inputs.head; head.isSet && !l.waitForProgress(transcript.Entry{Time: waitStart, Message: head.message}, m.hasDiverged()) {
+	if rp.handoff.phase.isHolding() {
+		waitStart = rp.handoff.holdStart
+		if head := rp.inputs.head; head.isSet && !l.waitForProgress(transcript.Entry{Time: waitStart, Message: head.message}, rp.hasDiverged()) {
 			return false
 		}
 	}
@@ -232,11 +232,6 @@ func (l *leg) waitForProgram(p *channelProgress, keyTime time.Duration) (isReach
 		p.signalKey = milestone{isSet: true, time: l.now}
 	}
 	return l.waitUntil(p.signalKey.time + shortMargin/2)
-}
-
-// hasDiverged reports whether a follower has, after which replays keep the original delays.
-func (m *Machine) hasDiverged() bool {
-	return m.failover.divergenceCount > 0 || len(m.handoff.divergedDecoys) > 0
 }
 
 // waitForWrite precedes what happened at eventTime on the primary. No output shows

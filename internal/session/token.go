@@ -62,84 +62,70 @@ func (m *Machine) HandleToken() { m.visit.token = tokenState{phase: tokenGranted
 // HandleTokenRefusal reports that Visit.RequestToken has found a slot instead.
 func (m *Machine) HandleTokenRefusal() { m.visit.token.phase = tokenReleased }
 
-// HoldsToken reports whether the session has a use for the token that it was given.
-func (m *Machine) HoldsToken() bool {
-	return m.options.Retention && m.tier == protocol.Cheap && !m.visit.isStale && m.visit.token.phase.isHeld()
-}
-
 // acquireToken reports whether the session holds the token. Otherwise it asks for it.
-func (m *Machine) acquireToken() (isHeld bool) {
-	t := &m.visit.token
+func (vk *visitKeeper) acquireToken() (isHeld bool) {
+	t := &vk.visit.token
 	if t.phase == tokenReleased {
-		t.phase, m.changed = tokenRequested, true
+		t.phase, vk.changed = tokenRequested, true
 		if t.deadline == 0 {
-			t.deadline = m.now + m.options.VisitTimeout
+			t.deadline = vk.now + vk.options.VisitTimeout
 		}
-		m.options.Visit.RequestToken()
+		vk.options.Visit.RequestToken()
 	}
-	return m.hasConfirmedToken()
-}
-
-func (m *Machine) hasConfirmedToken() bool {
-	return m.visit.token.phase.isHeld() && !m.visit.status.IsTokenUnconfirmed
+	return vk.hasConfirmedToken()
 }
 
 // hasLapsed reports whether the primary may have run a command although another connection had got the token.
-func (m *Machine) hasLapsed() bool {
-	return m.reliesOnToken() && (m.visit.status.IsTokenUnconfirmed || !m.log.isCurrent(m.visit.status.Version))
+func (vk *visitKeeper) hasLapsed() bool {
+	return vk.reliesOnToken() && (vk.visit.status.IsTokenUnconfirmed || !vk.log.isCurrent(vk.visit.status.Version))
 }
 
 // reliesOnToken reports whether the primary's replies assume that the log has no entry which it lacks.
-func (m *Machine) reliesOnToken() bool {
-	return m.HoldsToken() && m.visit.token.phase != tokenGranted && m.primary != nil && m.primary.hasInput
+func (vk *visitKeeper) reliesOnToken() bool {
+	return vk.HoldsToken() && vk.visit.token.phase != tokenGranted && vk.primary != nil && vk.primary.hasInput
 }
 
 // advanceToken follows dispatchInputs.
-func (m *Machine) advanceToken() {
-	t, status := &m.visit.token, m.visit.status
-	if !m.options.Retention || m.tier == protocol.Full || m.visit.isStale {
+func (vk *visitKeeper) advanceToken() {
+	t, status := &vk.visit.token, vk.visit.status
+	if !vk.options.Retention || vk.tier == protocol.Full || vk.visit.isStale {
 		return
 	}
-	m.advanceReunion()
+	vk.advanceReunion()
 	previous := t.phase
 	switch {
-	case t.phase == tokenRequested && m.now >= t.deadline && m.IsAnswered() && (m.primary == nil || m.primary.deltas.isEmpty()):
-		t.deadline = m.now + m.options.VisitTimeout // Only a reunion waits.
-	case t.phase == tokenRequested && m.now >= t.deadline:
-		m.closeForVisit("another connection has not passed on the token")
-	case t.phase == tokenGranted && m.log.isCurrent(status.Version):
+	case t.phase == tokenRequested && vk.now >= t.deadline && vk.IsAnswered() && (vk.primary == nil || vk.primary.deltas.isEmpty()):
+		t.deadline = vk.now + vk.options.VisitTimeout // Only a reunion waits.
+	case t.phase == tokenRequested && vk.now >= t.deadline:
+		vk.closer.closeForVisit("another connection has not passed on the token")
+	case t.phase == tokenGranted && vk.log.isCurrent(status.Version):
 		t.phase = tokenHeld
-	case t.phase == tokenHeld && status.IsContended && (m.hasAttached || m.closeReason != ""):
-		t.phase, t.deadline = tokenYielding, m.now+lateYieldTimeout
+	case t.phase == tokenHeld && status.IsContended && (vk.hasAttached || vk.closeReason != ""):
+		t.phase, t.deadline = tokenYielding, vk.now+lateYieldTimeout
 		if !status.IsSplit { // Otherwise the handoff would close the other emulators' connections.
-			m.yieldToSlot(visitTrigger)
+			vk.yieldToSlot(visitTrigger)
 		}
-	case t.phase == tokenYielding && !m.awaitsHandoff():
+	case t.phase == tokenYielding && !vk.awaitsHandoff():
 		*t = tokenState{phase: tokenDraining}
-	case t.phase == tokenDraining && m.drainDeltas():
+	case t.phase == tokenDraining && vk.drainDeltas():
 		*t = tokenState{phase: tokenReleased}
-		m.options.Visit.ReleaseToken(m.getReleaseKind())
+		vk.options.Visit.ReleaseToken(vk.getReleaseKind())
 	}
-	m.scheduleWakeup(t.deadline)
-	m.changed = m.changed || t.phase != previous
+	vk.scheduleWakeup(t.deadline)
+	vk.changed = vk.changed || t.phase != previous
 }
 
-func (m *Machine) getReleaseKind() ReleaseKind {
+func (vk *visitKeeper) getReleaseKind() ReleaseKind {
 	switch {
-	case m.closeReason != "" && !m.visit.mayWriteLater:
+	case vk.closeReason != "" && !vk.visit.mayWriteLater:
 		return ReleaseFinal
-	case !m.isReplayable():
+	case !vk.isReplayable():
 		return ReleaseAsPinned
-	case m.visit.hasWritten:
+	case vk.visit.hasWritten:
 		return ReleaseAsWriter
 	default:
 		return ReleaseAsReader
 	}
-}
-
-// isReplayable reports whether a handoff lacks nothing but a slot.
-func (m *Machine) isReplayable() bool {
-	return m.closeReason == "" && m.isHandoffPossible() && len(m.handoff.divergedDecoys) == 0
 }
 
 // reunionState spaces the attempts to move a split visit to one slot.
@@ -150,35 +136,35 @@ type reunionState struct {
 }
 
 // advanceReunion hands off as soon as a slot is free. After further writes, the other connections' replays might diverge.
-func (m *Machine) advanceReunion() {
+func (vk *visitKeeper) advanceReunion() {
 	const pollInterval, retryDelayLimit = 250 * time.Millisecond, time.Minute
-	r := &m.visit.reunion
+	r := &vk.visit.reunion
 	switch {
-	case !m.visit.status.MayReunite || r.hasFailed || !m.isReplayable() || m.handoff.phase.isHolding():
-		r.nextTime = max(r.nextTime, m.now+pollInterval)
+	case !vk.visit.status.MayReunite || r.hasFailed || !vk.isReplayable() || vk.handoff.phase.isHolding():
+		r.nextTime = max(r.nextTime, vk.now+pollInterval)
 		return
-	case m.now < r.nextTime:
-	case !m.options.Visit.HasFreeSlot():
-		r.nextTime = m.now + pollInterval
-	case m.acquireToken():
+	case vk.now < r.nextTime:
+	case !vk.options.Visit.HasFreeSlot():
+		r.nextTime = vk.now + pollInterval
+	case vk.acquireToken():
 		r.retryDelay = min(max(2*r.retryDelay, time.Second), retryDelayLimit)
-		r.nextTime, m.visit.isYielding = m.now+r.retryDelay, true
-		m.beginHold(phaseHoldingTrigger, visitTrigger, "", m.options.UnsupportedTimeout) // Input would pass the token on, which ends a joint replay.
+		r.nextTime, vk.visit.isYielding = vk.now+r.retryDelay, true
+		vk.beginHold(phaseHoldingTrigger, visitTrigger, "", vk.options.UnsupportedTimeout) // Input would pass the token on, which ends a joint replay.
 	}
-	m.scheduleWakeup(r.nextTime)
+	vk.scheduleWakeup(r.nextTime)
 }
 
-func (m *Machine) awaitsHandoff() bool {
-	isLateTargetOpen := m.handoff.phase == phaseLate && m.legs.findOpenTarget() != nil && !m.visit.status.IsSplit
-	return m.closeReason == "" && (m.handoff.phase.isHolding() || m.requestedClose != "" || isLateTargetOpen && m.now < m.visit.token.deadline)
+func (vk *visitKeeper) awaitsHandoff() bool {
+	isLateTargetOpen := vk.handoff.phase == phaseLate && vk.legs.findOpenTarget() != nil && !vk.visit.status.IsSplit
+	return vk.closeReason == "" && (vk.handoff.phase.isHolding() || vk.closer.requestedClose != "" || isLateTargetOpen && vk.now < vk.visit.token.deadline)
 }
 
 // drainDeltas reports whether the log has all that the primary's inputs have caused so far.
-func (m *Machine) drainDeltas() (isDrained bool) {
-	t, l := &m.visit.token, m.primary
+func (vk *visitKeeper) drainDeltas() (isDrained bool) {
+	t, l := &vk.visit.token, vk.primary
 	switch {
 	case l == nil:
-		return m.closeReason != ""
+		return vk.closeReason != ""
 	case !l.deltas.isEmpty():
 		return false
 	case !l.hasInput || l.ended || !l.isEmulator():

@@ -33,7 +33,7 @@ func isFileAccess(input protocol.Message) bool {
 
 // canPipeline reports whether entry may be replayed before the awaited replies
 // are verified, which saves a round trip.
-func (m *Machine) canPipeline(l *leg, entry transcript.Entry) bool {
+func (rp *replayer) canPipeline(l *leg, entry transcript.Entry) bool {
 	r := &l.replay
 	newest := r.awaited[len(r.awaited)-1].channel
 	if len(r.awaited) >= replayPipelineLimit || newest.expected.size > typedComparisonLimit {
@@ -44,13 +44,13 @@ func (m *Machine) canPipeline(l *leg, entry transcript.Entry) bool {
 	}
 	continuesTransfer := r.transfer.isActive && entry.Message.Channel == newest.number && (entry.Direction == protocol.Output || isFileAccess(entry.Message))
 	// Keys join whichever exchange is open, so they must follow the prompt that precedes them.
-	return continuesTransfer || l.canRunInParallel(entry) || !entry.Message.Has(protocol.Interactive) && m.canOvertake(l)
+	return continuesTransfer || l.canRunInParallel(entry) || !entry.Message.Has(protocol.Interactive) && rp.canOvertake(l)
 }
 
 // canOvertake reports whether l is an emulator that will have finished the
 // awaited replies before it takes the next input, and needs no translation.
-func (m *Machine) canOvertake(l *leg) bool {
-	if l.tier != protocol.Cheap || !l.isSynchronous || m.needsLockstep || l.verifier.HasTranslation() {
+func (rp *replayer) canOvertake(l *leg) bool {
+	if l.tier != protocol.Cheap || !l.isSynchronous || rp.needsLockstep || l.verifier.HasTranslation() {
 		return false
 	}
 	expectedSize := 0
@@ -64,22 +64,22 @@ func (m *Machine) canOvertake(l *leg) bool {
 // isBatchOpen reports whether input, the entry at the offset of a speculative
 // target, waits for more of its transfer or for the emulator's reply. That saves
 // packets and wakeups, and keeps what the emulator refuses out of the slot.
-func (m *Machine) isBatchOpen(l *leg, input protocol.Message) bool {
-	s := &m.speculation
+func (rp *replayer) isBatchOpen(l *leg, input protocol.Message) bool {
+	s := &rp.speculation
 	switch {
-	case l.lease != leaseSpeculative || !m.options.Transcript.StaysInMemory(l.replay.offset):
+	case l.lease != leaseSpeculative || !rp.options.Transcript.StaysInMemory(l.replay.offset):
 		return false
 	case isFileAccess(input):
 		return s.isTransferring
 	default:
 		// Keys do not wait, since a trigger would have to wait for their echo.
-		isTyping := len(m.exchanges) == 1 && m.exchanges[0].interactive && !m.exchanges[0].submitted
-		isAnswered := l.replay.offset < s.emulatedEnd || s.hasUnsupported && l.replay.offset < m.repliedOffset
+		isTyping := len(rp.exchanges) == 1 && rp.exchanges[0].interactive && !rp.exchanges[0].submitted
+		isAnswered := l.replay.offset < s.emulatedEnd || s.hasUnsupported && l.replay.offset < rp.repliedOffset
 		// An overlap with the paced delay costs a state check, which only a slow command is worth.
-		if l.check.isDue && l.replay.offset == m.log.idleOffset && len(m.exchanges) == 1 {
-			x := m.exchanges[0]
+		if l.check.isDue && l.replay.offset == rp.log.idleOffset && len(rp.exchanges) == 1 {
+			x := rp.exchanges[0]
 			isAnswered = isAnswered && x.endTime-x.submitTime >= overlapLatency
 		}
-		return !isAnswered && !isTyping && len(m.exchanges) <= 1
+		return !isAnswered && !isTyping && len(rp.exchanges) <= 1
 	}
 }

@@ -28,9 +28,9 @@ func (e *environment) isReaderClose(input protocol.Message) bool {
 
 // truncateOutput returns what l must produce of output, the entry at its offset. An
 // unfinished reply stays whole, since l may have to continue it.
-func (m *Machine) truncateOutput(l *leg, output protocol.Message) (_ protocol.Message, isTruncated bool) {
+func (rp *replayer) truncateOutput(l *leg, output protocol.Message) (_ protocol.Message, isTruncated bool) {
 	u := &l.replay.ensureProgress(output.Channel).unread
-	if u.size <= unreadTextLimit || m.exchanges.isUnfinishedAt(output.Channel, l.replay.offset) {
+	if u.size <= unreadTextLimit || rp.exchanges.isUnfinishedAt(output.Channel, l.replay.offset) {
 		if u.size > unreadTextLimit && output.Has(protocol.Stream) {
 			u.excessSize += len(output.Data)
 		} else if u.isClosed && output.Has(protocol.Stream) {

@@ -26,79 +26,81 @@ const (
 )
 
 // isPrimaryUnresponsive is false for an idle session, so that a short pause moves few.
-func (m *Machine) isPrimaryUnresponsive() bool {
-	return m.primary != nil && m.primary.isOpen() && !m.primary.ended && m.closeReason == "" &&
-		(len(m.exchanges) > 0 || m.primary.unsentSize >= sendWindow) && m.pool.IsUnresponsive(m.primary.decoy)
+func (fd *failoverDriver) isPrimaryUnresponsive() bool {
+	return fd.primary != nil && fd.primary.isOpen() && !fd.primary.ended && fd.closeReason == "" &&
+		(len(fd.exchanges) > 0 || fd.primary.unsentSize >= sendWindow) && fd.pool.IsUnresponsive(fd.primary.decoy)
 }
 
 // mayReplaceLivePrimary reports whether a failover would continue the session, and a discarded replay leave nothing behind.
-func (m *Machine) mayReplaceLivePrimary() bool {
+func (fd *failoverDriver) mayReplaceLivePrimary() bool {
 	switch {
-	case !m.isReproducible() || m.failureCount+1 >= failureLimit:
+	case !fd.isReproducible() || fd.failures.failureCount+1 >= failureLimit:
 		return false
-	case m.tier == protocol.Full:
-		return m.isStateDetermined()
+	case fd.tier == protocol.Full:
+		return fd.failures.isStateDetermined()
 	}
-	return !m.pool.IsExternal(m.primary.decoy) || m.verifyReadOnly()
+	return !fd.pool.IsExternal(fd.primary.decoy) || fd.verifyReadOnly()
 }
 
 // prepareReplacement runs before a replacement is sent any input. It reports whether the primary is unresponsive.
-func (m *Machine) prepareReplacement() (isUnresponsive bool) {
-	f := &m.failover
-	if !m.isPrimaryUnresponsive() {
-		if f.phase != replacementNone && m.primary != nil {
+func (fd *failoverDriver) prepareReplacement() (isUnresponsive bool) {
+	f := &fd.failover
+	if !fd.isPrimaryUnresponsive() {
+		if f.phase != replacementNone && fd.primary != nil {
 			f.phase, f.divergenceCount = replacementNone, f.earlierDivergenceCount
-			m.releaseReplacements()
+			fd.releaseReplacements()
 		}
 		return false
 	}
 	if f.phase == replacementNone {
 		f.phase, f.earlierDivergenceCount = replacementImpossible, f.divergenceCount
-		if m.mayReplaceLivePrimary() {
+		if fd.mayReplaceLivePrimary() {
 			f.phase = replacementReplaying
 		}
-		if f.phase == replacementReplaying && m.isSlotOfVisit() {
-			m.options.Visit.RefreshStatus()
+		if f.phase == replacementReplaying && fd.isSlotOfVisit() {
+			fd.options.Visit.RefreshStatus()
 		}
 	}
-	switch replacement := m.legs.findRole(roleReplacement); {
+	switch replacement := fd.legs.findRole(roleReplacement); {
 	case f.phase == replacementImpossible:
-		m.releaseReplacements()
-	case m.tier == protocol.Cheap && m.pool.IsExternal(m.primary.decoy) && !m.verifyReadOnly():
+		fd.releaseReplacements()
+	case fd.tier == protocol.Cheap && fd.pool.IsExternal(fd.primary.decoy) && !fd.verifyReadOnly():
 		f.phase = replacementImpossible
-		m.releaseReplacements()
-	case !m.isReproducible():
+		fd.releaseReplacements()
+	case !fd.isReproducible():
 	case replacement != nil:
-		if replacement.isOpen() && m.pool.IsUnresponsive(replacement.decoy) {
-			m.failLeg(replacement, errHostUnresponsive)
+		if replacement.isOpen() && fd.pool.IsUnresponsive(replacement.decoy) {
+			fd.failures.failLeg(replacement, errHostUnresponsive)
 		}
-	case m.tier == protocol.Full && !m.options.Visit.HasFreeSlot():
-		m.scheduleWakeup(m.now + freeSlotInterval)
-	case m.now < f.retry.nextTime:
-		m.scheduleWakeup(f.retry.nextTime)
+	case fd.tier == protocol.Full && !fd.options.Visit.HasFreeSlot():
+		fd.scheduleWakeup(fd.now + freeSlotInterval)
+	case fd.now < f.retry.nextTime:
+		fd.scheduleWakeup(f.retry.nextTime)
 	default:
-		m.openFollower(roleReplacement)
+		fd.openFollower(roleReplacement)
 	}
 	return true
 }
 
-func (m *Machine) isSlotOfVisit() bool { return m.options.Retention && m.tier == protocol.Full }
+func (fd *failoverDriver) isSlotOfVisit() bool {
+	return fd.options.Retention && fd.tier == protocol.Full
+}
 
-func (m *Machine) releaseReplacements() {
-	m.releaseFollowers(func(l *leg) bool { return l.role == roleReplacement })
+func (fd *failoverDriver) releaseReplacements() {
+	fd.releaseFollowers(func(l *leg) bool { return l.role == roleReplacement })
 }
 
 // replaceUnresponsivePrimary fails the primary only once a replacement can be promoted in its place.
-func (m *Machine) replaceUnresponsivePrimary() {
-	if m.failover.phase != replacementReplaying || !m.isPrimaryUnresponsive() || m.findVerifiedReplacement() == nil {
+func (fd *failoverDriver) replaceUnresponsivePrimary() {
+	if fd.failover.phase != replacementReplaying || !fd.isPrimaryUnresponsive() || fd.findVerifiedReplacement() == nil {
 		return
 	}
-	if m.isSlotOfVisit() && m.options.Visit.GetStatus().LacksQuorum {
+	if fd.isSlotOfVisit() && fd.options.Visit.GetStatus().LacksQuorum {
 		return // Another connection may be using the slot.
 	}
-	if m.mayReplaceLivePrimary() {
-		m.failLeg(m.primary, errHostUnresponsive)
+	if fd.mayReplaceLivePrimary() {
+		fd.failures.failLeg(fd.primary, errHostUnresponsive)
 	} else {
-		m.failover.phase, m.changed = replacementImpossible, true
+		fd.failover.phase, fd.changed = replacementImpossible, true
 	}
 }

@@ -84,24 +84,24 @@ type visitState struct {
 }
 
 // startVisit runs before the first primary is opened.
-func (m *Machine) startVisit() {
-	if m.options.Returning {
-		m.tier, m.pinCause = protocol.Full, "the session began in a retained slot"
+func (vk *visitKeeper) startVisit() {
+	if vk.options.Returning {
+		vk.tier, vk.pinCause = protocol.Full, "the session began in a retained slot"
 	}
 }
 
-func (m *Machine) observeVisit() {
-	if !m.options.Retention || m.tier == protocol.Full {
+func (vk *visitKeeper) observeVisit() {
+	if !vk.options.Retention || vk.tier == protocol.Full {
 		return
 	}
-	m.visit.status = m.options.Visit.GetStatus()
-	m.observeExcerpts()
+	vk.visit.status = vk.options.Visit.GetStatus()
+	vk.observeExcerpts()
 }
 
 // yieldToSlot starts a handoff that the session's own commands do not need.
-func (m *Machine) yieldToSlot(trigger *rules.Trigger) {
-	m.visit.isYielding = true
-	m.beginHold(phaseHoldingTrigger, trigger, "", 0)
+func (vk *visitKeeper) yieldToSlot(trigger *rules.Trigger) {
+	vk.visit.isYielding = true
+	vk.beginHold(phaseHoldingTrigger, trigger, "", 0)
 }
 
 // FollowVisit reports that another connection has given the visit a slot, so that its log is frozen.
@@ -113,21 +113,21 @@ func (m *Machine) FollowVisit(now time.Duration) {
 		return
 	}
 	m.visit.token = tokenState{phase: tokenReleased}
-	if !m.hasJointTarget() {
-		m.releaseFullFollowers()
+	if !m.joint.hasJointTarget() {
+		m.keeper.releaseFullFollowers()
 		// Only a replay without writes leaves the slot unchanged if it fails.
 		if m.visit.isStale, m.visit.joint.role = false, jointNone; m.closeReason == "" && !m.visit.hasWritten && m.isHandoffPossible() {
 			m.openFollower(roleTarget)
 		}
 	}
 	m.visit.isStale, m.visit.hasLastHold = true, true
-	m.yieldToSlot(visitTrigger)
+	m.keeper.yieldToSlot(visitTrigger)
 }
 
 // UnfollowVisit reports that the slot of FollowVisit is no longer the visit's.
 func (m *Machine) UnfollowVisit() {
 	if m.visit.isStale && m.tier == protocol.Cheap && !m.visit.isOutdated {
-		m.releaseFullFollowers()
+		m.keeper.releaseFullFollowers()
 		m.visit.isStale, m.visit.joint.role = false, jointNone
 	}
 }
@@ -135,7 +135,7 @@ func (m *Machine) UnfollowVisit() {
 // HandleVisitFailure ends a session whose visit can get no further delta from it.
 func (m *Machine) HandleVisitFailure(now time.Duration, err error) {
 	m.now = now
-	m.closeForVisit(err.Error())
+	m.closer.closeForVisit(err.Error())
 }
 
 // MarkOutdated reports a write of another connection that the primary cannot get. A
@@ -145,72 +145,66 @@ func (m *Machine) MarkOutdated() { m.visit.isOutdated = true }
 // MarkShared forbids the replay of a lost slot, which another connection has used.
 func (m *Machine) MarkShared() { m.visit.isShared = true }
 
-// MayWriteLater reports whether a command that has been answered may still write.
-func (m *Machine) MayWriteLater() bool { return m.visit.mayWriteLater || m.now < m.voters.jobEndTime }
-
-func (m *Machine) releaseFullFollowers() {
-	m.releaseFollowers(func(l *leg) bool { return l.isFollower() && l.tier == protocol.Full })
+func (vk *visitKeeper) releaseFullFollowers() {
+	vk.releaseFollowers(func(l *leg) bool { return l.isFollower() && l.tier == protocol.Full })
 }
 
 // admitInput reports whether the visit lets the primary get input now.
-func (m *Machine) admitInput(input protocol.Message) bool {
-	v, isCommand := &m.visit, isTimed(input) && !isKeystroke(input)
+func (vk *visitKeeper) admitInput(input protocol.Message) bool {
+	v, isCommand := &vk.visit, isTimed(input) && !isKeystroke(input)
 	switch {
-	case isCommand && (v.isOutdated || v.isStale && m.IsHandoffPending()):
-		m.resolveVisitBlock()
+	case isCommand && (v.isOutdated || v.isStale && vk.IsHandoffPending()):
+		vk.resolveVisitBlock()
 		return false
-	case !m.options.Retention || m.tier == protocol.Full:
+	case !vk.options.Retention || vk.tier == protocol.Full:
 		return true
 	case v.isStale || isKeystroke(input) || input.Kind == protocol.KindCloseWrite:
-	case v.token.phase == tokenDraining || !m.acquireToken():
+	case v.token.phase == tokenDraining || !vk.acquireToken():
 		return false
 	}
-	return m.log.isCurrent(v.status.Version) && v.status.QueuedSize < v.status.getAppendWindow()
+	return vk.log.isCurrent(v.status.Version) && v.status.QueuedSize < v.status.getAppendWindow()
 }
 
 // admitOutput reports whether the visit lets the attacker get the primary's next output now.
-func (m *Machine) admitOutput(x *exchange, output protocol.Message) bool {
-	return m.primary.deltas.isEmpty() && !m.hasLapsed() &&
-		(!m.options.Retention || (m.tier == protocol.Full || m.admitHiddenWrite(x, output)) && m.options.Visit.AdmitOutput())
+func (vk *visitKeeper) admitOutput(x *exchange, output protocol.Message) bool {
+	return vk.primary.deltas.isEmpty() && !vk.hasLapsed() &&
+		(!vk.options.Retention || (vk.tier == protocol.Full || vk.admitHiddenWrite(x, output)) && vk.options.Visit.AdmitOutput())
 }
 
 // resolveStaleWrite is for a write of the primary that the visit's slot lacks.
-func (m *Machine) resolveStaleWrite() {
-	m.visit.isOutdated = true
-	m.resolveVisitBlock()
+func (vk *visitKeeper) resolveStaleWrite() {
+	vk.visit.isOutdated = true
+	vk.resolveVisitBlock()
 }
 
 // resolveVisitBlock waits once for a late handoff.
-func (m *Machine) resolveVisitBlock() {
+func (vk *visitKeeper) resolveVisitBlock() {
 	switch {
-	case m.handoff.phase.isHolding():
-	case m.visit.hasLastHold && m.IsHandoffPending() && m.closeReason == "":
-		m.beginHold(phaseHoldingTrigger, visitTrigger, "", m.options.UnsupportedTimeout)
-		m.visit.hasLastHold = false
-	case m.visit.isOutdated:
-		m.closeForVisit("another connection has its machine, and no replay can move the session there")
+	case vk.handoff.phase.isHolding():
+	case vk.visit.hasLastHold && vk.IsHandoffPending() && vk.closeReason == "":
+		vk.beginHold(phaseHoldingTrigger, visitTrigger, "", vk.options.UnsupportedTimeout)
+		vk.visit.hasLastHold = false
+	case vk.visit.isOutdated:
+		vk.closer.closeForVisit("another connection has its machine, and no replay can move the session there")
 	default:
-		m.releaseFullFollowers()
+		vk.releaseFullFollowers()
 	}
 }
 
-// isLeaderOfVisit reports whether every other connection of the visit could follow a handoff.
-func (m *Machine) isLeaderOfVisit() bool { return !m.visit.status.IsSplit || m.visit.status.MayReunite }
-
 // mayHandOff reports whether a slot with the session's state would have all writes of its visit.
-func (m *Machine) mayHandOff() bool {
-	v := &m.visit
-	return v.isStale || m.hasConfirmedToken() && m.log.isCurrent(v.status.Version)
+func (vk *visitKeeper) mayHandOff() bool {
+	v := &vk.visit
+	return v.isStale || vk.hasConfirmedToken() && vk.log.isCurrent(v.status.Version)
 }
 
 // mayReplay reports whether l may be sent input. An input that changed nothing on the
 // emulator can do so in the slot of other connections, whose state is different.
-func (m *Machine) mayReplay(l *leg, input protocol.Message) bool {
-	if !m.visit.isStale || l.role != roleTarget {
+func (rp *replayer) mayReplay(l *leg, input protocol.Message) bool {
+	if !rp.visit.isStale || l.role != roleTarget {
 		return true
 	}
-	executed, isWhollyRefused := m.refusals.removeRefusedPart(l.replay.offset, input)
-	return isWhollyRefused || m.semantics.IsReadOnly(executed)
+	executed, isWhollyRefused := rp.refusals.removeRefusedPart(l.replay.offset, input)
+	return isWhollyRefused || rp.semantics.IsReadOnly(executed)
 }
 
 // GetTier returns the tier of the primary.
@@ -218,8 +212,3 @@ func (m *Machine) GetTier() protocol.Tier { return m.tier }
 
 // IsEscalated reports whether the session has begun a handoff.
 func (m *Machine) IsEscalated() bool { return m.handoff.phase != phaseNone }
-
-// IsHandoffPending reports whether a handoff may complete without a further input.
-func (m *Machine) IsHandoffPending() bool {
-	return m.handoff.phase.isHolding() || m.handoff.phase == phaseLate && m.legs.findRole(roleTarget) != nil
-}

@@ -41,7 +41,7 @@ func TestReplayInASharedSlotJudgesTheCompletedPartOfARefusal(t *testing.T) {
 		m := newHarness(t, Options{Retention: true}).machine
 		m.visit.isStale = true
 		m.refusals = refusalState{substitutes: map[int64]protocol.Message{0: {}}, completedParts: map[int64]string{0: completed}}
-		if actual := m.mayReplay(&leg{id: 1, role: roleTarget, tier: protocol.Full}, protocol.Message{Flags: protocol.Submit, Command: "write"}); actual != expected {
+		if actual := m.replayer.mayReplay(&leg{id: 1, role: roleTarget, tier: protocol.Full}, protocol.Message{Flags: protocol.Submit, Command: "write"}); actual != expected {
 			t.Errorf("mayReplay is %t for the completed part %q, expected %t", actual, completed, expected)
 		}
 	}

@@ -54,32 +54,32 @@ type ballot struct {
 	text    []byte
 }
 
-func (m *Machine) beginVote(x *exchange) {
-	timeout, fallbackDelay := m.rules.DrawVoteTimeout()
-	x.vote = &vote{deadline: m.now + timeout, fallbackDelay: fallbackDelay, judgments: map[LegID]judgment{}}
+func (vt *voting) beginVote(x *exchange) {
+	timeout, fallbackDelay := vt.rules.DrawVoteTimeout()
+	x.vote = &vote{deadline: vt.now + timeout, fallbackDelay: fallbackDelay, judgments: map[LegID]judgment{}}
 	x.elected = false
-	m.voters.activateVoters()
-	m.voters.extendHorizon()
-	m.failover.retry = backoff{}
+	vt.voters.activateVoters()
+	vt.voters.extendHorizon()
+	vt.failover.retry = backoff{}
 }
 
 // judgeRest is given the next output of x on a cheap decoy.
-func (m *Machine) judgeRest(x *exchange, output protocol.Message) {
+func (vt *voting) judgeRest(x *exchange, output protocol.Message) {
 	if !x.hasRiskyRest || x.vote != nil || x.isHeadJudged {
 		return
 	}
 	x.isHeadJudged = true
-	if _, rule := m.rules.JudgeReply([]protocol.Message{output}); rule != "" {
-		m.beginVote(x)
-		m.changed = true
+	if _, rule := vt.rules.JudgeReply([]protocol.Message{output}); rule != "" {
+		vt.beginVote(x)
+		vt.changed = true
 	}
 }
 
 // repeatUndeliveredVotes follows the failure of a winner whose reply was queued.
-func (m *Machine) repeatUndeliveredVotes() {
-	for _, x := range m.exchanges {
+func (vt *voting) repeatUndeliveredVotes() {
+	for _, x := range vt.exchanges {
 		if x.elected {
-			m.beginVote(x)
+			vt.beginVote(x)
 		}
 	}
 }
@@ -103,33 +103,33 @@ func (list exchangeList) observeVoteDeadlines(now time.Duration) {
 	}
 }
 
-func (m *Machine) decideVotes() {
-	for _, x := range m.exchanges {
+func (vt *voting) decideVotes() {
+	for _, x := range vt.exchanges {
 		if x.vote != nil {
-			m.scheduleWakeup(x.vote.deadline)
+			vt.scheduleWakeup(x.vote.deadline)
 		}
-		if x.vote == nil || m.primary == nil || x != m.exchanges.findOldestExchange(x.channel) || m.exchanges.hasElectedReply() {
+		if x.vote == nil || vt.primary == nil || x != vt.exchanges.findOldestExchange(x.channel) || vt.exchanges.hasElectedReply() {
 			continue
 		}
 		decisionTime := min(x.releaseTime, x.vote.deadline)
-		m.scheduleWakeup(decisionTime)
-		if m.now >= decisionTime {
-			m.decideVote(x)
+		vt.scheduleWakeup(decisionTime)
+		if vt.now >= decisionTime {
+			vt.decideVote(x)
 		}
 	}
 }
 
 // decideVote takes the first clean reply, preferring the primary's. It falls
 // back to the primary at the deadline, or once all of three or more replies have a giveaway.
-func (m *Machine) decideVote(x *exchange) {
-	ballots := []ballot{m.castBallot(x, m.primary, Never)}
+func (vt *voting) decideVote(x *exchange) {
+	ballots := []ballot{vt.castBallot(x, vt.primary, Never)}
 	arrivalDeadline := x.vote.deadline
 	if ballots[0].verdict == verdictGiveaway {
 		arrivalDeadline = max(arrivalDeadline, x.vote.readDeadline)
 	}
-	for _, l := range m.legs {
+	for _, l := range vt.legs {
 		if l.isVoter() {
-			ballots = append(ballots, m.castBallot(x, l, arrivalDeadline))
+			ballots = append(ballots, vt.castBallot(x, l, arrivalDeadline))
 		}
 	}
 	var winner *leg
@@ -137,7 +137,7 @@ func (m *Machine) decideVote(x *exchange) {
 	for _, b := range ballots {
 		if b.verdict == verdictGiveaway && !slices.Contains(x.vote.rejected, b.leg.id) {
 			// The vote stays open for one more step, which may add a substitute.
-			x.vote.rejected, m.changed = append(x.vote.rejected, b.leg.id), true
+			x.vote.rejected, vt.changed = append(x.vote.rejected, b.leg.id), true
 			pendingCount++
 		}
 		if b.verdict == verdictClean && winner == nil {
@@ -148,31 +148,31 @@ func (m *Machine) decideVote(x *exchange) {
 	}
 	fallback := winner == nil
 	if fallback {
-		if len(x.vote.rejected) <= voterCount && m.isReproducible() {
+		if len(x.vote.rejected) <= voterCount && vt.isReproducible() {
 			pendingCount++ // A further decoy may become available.
 		}
 		if pendingCount > 0 {
-			if deadline := max(x.vote.deadline, x.vote.readDeadline); m.now < deadline {
-				m.scheduleWakeup(deadline)
+			if deadline := max(x.vote.deadline, x.vote.readDeadline); vt.now < deadline {
+				vt.scheduleWakeup(deadline)
 				return
 			}
-			x.releaseTime = max(x.releaseTime, m.now+x.vote.fallbackDelay)
+			x.releaseTime = max(x.releaseTime, vt.now+x.vote.fallbackDelay)
 		}
-		winner = m.primary
+		winner = vt.primary
 	}
-	m.effects.Record(describeVote(x, winner, fallback, ballots))
-	x.vote, x.elected, m.changed = nil, !fallback, true
+	vt.effects.Record(describeVote(x, winner, fallback, ballots))
+	x.vote, x.elected, vt.changed = nil, !fallback, true
 	x.hasRiskyRest = (x.hasRiskyRest || x.isFlushed) && (!fallback || ballots[0].verdict != verdictGiveaway)
-	if winner != m.primary {
+	if winner != vt.primary {
 		oldRole := roleRetired
 		if ballots[0].verdict == verdictLate {
 			oldRole = roleVoter
 		}
-		m.promoteFollower(winner, event.CauseVote, oldRole)
+		vt.promoteFollower(winner, event.CauseVote, oldRole)
 	}
 }
 
-func (m *Machine) castBallot(x *exchange, l *leg, arrivalDeadline time.Duration) ballot {
+func (vt *voting) castBallot(x *exchange, l *leg, arrivalDeadline time.Duration) ballot {
 	late := ballot{leg: l, verdict: verdictLate}
 	if l.isVoter() {
 		l.verifyOpenExchanges()
@@ -180,15 +180,15 @@ func (m *Machine) castBallot(x *exchange, l *leg, arrivalDeadline time.Duration)
 	c := l.ensureChannel(x.channel)
 	queue := &c.actual
 	// The timer can be late, so a voter's reply is checked against the deadline itself.
-	if queue.isEmpty() || l.isVoter() && (!m.isPromotable(l) || c.arrivalTime > arrivalDeadline) {
+	if queue.isEmpty() || l.isVoter() && (!vt.isPromotable(l) || c.arrivalTime > arrivalDeadline) {
 		return late
 	}
 	// An unfinished reply is judged on its prefix only at the deadline.
 	isComplete := queue.endCount > 0 || x.isFlushed
-	isFinal := isComplete || l.getQueuedSize() >= ballotSizeLimit || m.now >= max(x.vote.deadline, x.vote.readDeadline)
+	isFinal := isComplete || l.getQueuedSize() >= ballotSizeLimit || vt.now >= max(x.vote.deadline, x.vote.readDeadline)
 	judged := x.vote.judgments[l.id]
 	if judged.size != queue.size && (isFinal || queue.size <= partialComparisonLimit) {
-		judged.text, judged.rule = m.rules.JudgeReply(x.omitEcho(queue.getFirstReply()))
+		judged.text, judged.rule = vt.rules.JudgeReply(x.omitEcho(queue.getFirstReply()))
 		if judged.size = queue.size; judged.size > partialComparisonLimit || judged.rule != "" {
 			x.vote.judgments[l.id] = judged
 		}

@@ -55,22 +55,17 @@ func (v *voterState) extendHorizon() {
 	v.horizon, v.backlogTime = v.options.Transcript.Size(), 0
 }
 
-// expectsVote reports whether a vote is open, or a risky line of a script is queued.
-func (m *Machine) expectsVote() bool {
-	return m.exchanges.isVoting() || slices.ContainsFunc(m.inputs.scripts, func(s *script) bool { return s.riskyCount > 0 })
-}
-
 // followSlowCommand starts a command on the voters while the primary still runs
 // it. After its reply, they would be behind by its whole duration.
-func (m *Machine) followSlowCommand() {
-	if m.options.VoterDebt == 0 || m.isAnswered() || m.speculation.isTransferring || m.primary.getQueuedSize() > 0 || m.voters.horizon == m.options.Transcript.Size() {
+func (vt *voting) followSlowCommand() {
+	if vt.options.VoterDebt == 0 || vt.isAnswered() || vt.replayer.speculation.isTransferring || vt.primary.getQueuedSize() > 0 || vt.voters.horizon == vt.options.Transcript.Size() {
 		return
 	}
-	slowTime := m.inputs.activityTime + m.options.VoterDebt
-	m.scheduleWakeup(slowTime)
-	if m.now >= slowTime {
-		m.voters.addVoterReplayTime(m.options.VoterDebt)
-		m.changed = true
+	slowTime := vt.inputs.activityTime + vt.options.VoterDebt
+	vt.scheduleWakeup(slowTime)
+	if vt.now >= slowTime {
+		vt.voters.addVoterReplayTime(vt.options.VoterDebt)
+		vt.changed = true
 	}
 }
 
@@ -102,55 +97,50 @@ func (v *voterState) wouldMissVote() bool {
 	return v.options.VoterDebt > 0 && v.estimatedReplayTime >= v.options.VoterDebt
 }
 
-// isResting reports whether voter l has been sent all that it needs for now.
-func (m *Machine) isResting(l *leg) bool {
-	return l.isOpen() && l.replay.offset >= m.voters.horizon && !m.expectsVote()
-}
-
 // manageVoters keeps targetCount responsive voters. One that
 // has stalled stays until its competitor has caught up, because it may be the first to do so.
-func (m *Machine) manageVoters() {
-	v := &m.voters
-	if m.tier == protocol.Full || m.primary == nil {
+func (vt *voting) manageVoters() {
+	v := &vt.voters
+	if vt.tier == protocol.Full || vt.primary == nil {
 		return
 	}
-	m.followSlowCommand()
+	vt.followSlowCommand()
 	if v.targetCount == 0 {
 		return
 	}
-	isVoting, idleTime := m.exchanges.isVoting(), m.inputs.activityTime+voterIdleTimeout
-	if !isVoting && (v.bulkSize > voterBulkLimit || m.now >= idleTime) {
+	isVoting, idleTime := vt.exchanges.isVoting(), vt.inputs.activityTime+voterIdleTimeout
+	if !isVoting && (v.bulkSize > voterBulkLimit || vt.now >= idleTime) {
 		v.targetCount, v.openedCount = 0, 0
-		m.releaseFollowers((*leg).isVoter)
+		vt.releaseFollowers((*leg).isVoter)
 		return
 	}
-	m.scheduleWakeup(idleTime)
-	for _, l := range m.legs {
-		if l.isVoter() && !isVoting && l.decoy == m.primary.decoy {
-			m.releaseFollower(l)
-		} else if l.isVoter() && m.owesOutput(l) {
-			m.scheduleWakeup(l.getStallTime(cheapStallTimeout))
+	vt.scheduleWakeup(idleTime)
+	for _, l := range vt.legs {
+		if l.isVoter() && !isVoting && l.decoy == vt.primary.decoy {
+			vt.releaseFollower(l)
+		} else if l.isVoter() && vt.owesOutput(l) {
+			vt.scheduleWakeup(l.getStallTime(cheapStallTimeout))
 		}
 	}
 	if isVoting {
-		m.failover.retry.nextTime = min(m.failover.retry.nextTime, m.now+voterRetryLimit)
+		vt.failover.retry.nextTime = min(vt.failover.retry.nextTime, vt.now+voterRetryLimit)
 	}
-	counts := m.countVoters()
-	hasEnoughDecoys := m.legs.countVotingDecoys() > voterCount
+	counts := vt.countVoters()
+	hasEnoughDecoys := vt.legs.countVotingDecoys() > voterCount
 	switch {
 	case !isVoting && counts.readyCount >= v.targetCount && counts.totalCount > v.targetCount:
-		m.releaseFollower(counts.evictionCandidate)
+		vt.releaseFollower(counts.evictionCandidate)
 	case counts.responsiveCount >= v.targetCount || counts.totalCount >= voterLimit:
 	case v.targetCount < voterCount && counts.totalCount > 0: // no competitor on speculation
-	case hasEnoughDecoys && m.pool.IsOverloaded():
+	case hasEnoughDecoys && vt.pool.IsOverloaded():
 	case hasEnoughDecoys && counts.giveawayCount > voterCount: // every decoy is likely to repeat it
-	case v.openBudget == 0 || !m.isReproducible():
-	case m.now < m.failover.retry.nextTime:
-		m.scheduleWakeup(m.failover.retry.nextTime)
+	case v.openBudget == 0 || !vt.isReproducible():
+	case vt.now < vt.failover.retry.nextTime:
+		vt.scheduleWakeup(vt.failover.retry.nextTime)
 	default:
 		v.openBudget--
 		v.openedCount++
-		m.openFollower(roleVoter)
+		vt.openFollower(roleVoter)
 	}
 }
 
@@ -165,22 +155,22 @@ type voterCounts struct {
 	evictionCandidate *leg
 }
 
-func (m *Machine) countVoters() (counts voterCounts) {
-	countedDecoys := append(make([]string, 0, voterLimit+1), m.primary.decoy)
-	for _, l := range m.legs {
+func (vt *voting) countVoters() (counts voterCounts) {
+	countedDecoys := append(make([]string, 0, voterLimit+1), vt.primary.decoy)
+	for _, l := range vt.legs {
 		if !l.isVoter() {
 			continue
 		}
 		counts.totalCount++
-		if m.exchanges.hasGiveaway(l) {
+		if vt.exchanges.hasGiveaway(l) {
 			counts.giveawayCount++
 		}
-		isCounted := m.isResponsive(l) && (!l.isOpen() || !slices.Contains(countedDecoys, l.decoy))
+		isCounted := vt.isResponsive(l) && (!l.isOpen() || !slices.Contains(countedDecoys, l.decoy))
 		if isCounted {
 			counts.responsiveCount++
 			countedDecoys = append(countedDecoys, l.decoy)
 		}
-		isReady := isCounted && !m.owesOutput(l)
+		isReady := isCounted && !vt.owesOutput(l)
 		if isReady {
 			counts.readyCount++
 		}
@@ -198,18 +188,6 @@ func (list exchangeList) isVoting() bool {
 // hasGiveaway reports whether an undecided vote has rejected the reply of l.
 func (list exchangeList) hasGiveaway(l *leg) bool {
 	return slices.ContainsFunc(list, func(x *exchange) bool { return x.vote != nil && slices.Contains(x.vote.rejected, l.id) })
-}
-
-func (m *Machine) owesOutput(l *leg) bool {
-	if m.exchanges.isVoting() {
-		return !l.isCaughtUp() || l.getQueuedSize() == 0
-	}
-	return !m.isResting(l) && !l.isCaughtUp() || l.replay.isAwaiting()
-}
-
-// isResponsive reports whether voter l is likely to supply a clean reply soon.
-func (m *Machine) isResponsive(l *leg) bool {
-	return !m.exchanges.hasGiveaway(l) && (!m.owesOutput(l) || m.now < l.getStallTime(cheapStallTimeout))
 }
 
 // countVotingDecoys counts the distinct decoys of the primary and the voters. A

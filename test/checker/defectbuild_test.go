@@ -21,11 +21,11 @@ var defects = []struct{ name, file, anchor, code string }{
 	{"skip verification", "internal/session/replay.go", "l.compareMessages(c, c.expected.getFirstReply(), actual)", "divergence = nil"},
 	{"change an exit status", effectsFile, deliverAnchor, `if string(output.Data) == "0" && !output.Has(protocol.Stream) { output.Data = []byte("1") }`},
 	// On a slow host, only mail sessions escalate in time.
-	{"duplicate a byte at the splice", "internal/session/exchange.go", "m.undeliveredSize += output.Size()", `
-		if m.tier == protocol.Full && m.primary.replay.verifiedCount > 0 && len(output.Data) > 0 &&
+	{"duplicate a byte at the splice", "internal/session/exchange.go", "dl.undeliveredSize += output.Size()", `
+		if dl.tier == protocol.Full && dl.primary.replay.verifiedCount > 0 && len(output.Data) > 0 &&
 			(output.Has(protocol.Stream) || output.Data[len(output.Data)-1] == '\n') {
-			output.Data, m.primary.replay.verifiedCount = slices.Concat(output.Data[:1], output.Data), 0
-			m.undeliveredSize++
+			output.Data, dl.primary.replay.verifiedCount = slices.Concat(output.Data[:1], output.Data), 0
+			dl.undeliveredSize++
 		}`},
 	{"drop a read", effectsFile, sendAnchor, `if defectbytes.HasPrefix([]byte(input.Command), []byte("cat ")) { return }`},
 	{"drop a write", effectsFile, sendAnchor, `input.Data = defectbytes.ReplaceAll(input.Data, []byte("> /tmp/note"), []byte("> /dev/null"))`},
@@ -33,7 +33,7 @@ var defects = []struct{ name, file, anchor, code string }{
 	{"corrupt an upload", effectsFile, sendAnchor, `if len(input.Data) > 9999 { input.Data = defectbytes.Clone(input.Data); input.Data[9999]++ }`},
 	{"no voters", rulesFile, "IsRisky(protocolName, command string) bool {", "return false"},
 	{"no voters", rulesFile, "HasRiskyRules(protocolName string) bool {", "return false"},
-	{"roll state back", "internal/session/failover.go", "isStateDetermined() bool {", "return true"},
+	{"roll state back", "internal/session/legfailure.go", "isStateDetermined() bool {", "return true"},
 	{"roll state back", "internal/session/failover.go", "IsTranscriptDeterministic() bool {", "return true"}, // An idle slot's archive would prevent the replay.
 }
 

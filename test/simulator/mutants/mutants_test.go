@@ -21,7 +21,7 @@ var mutants = []struct {
 	},
 	{
 		name: "delivery before the commit is durable", invariant: "the log names the owner before its first byte",
-		replacement: labtest.Replacement{File: "internal/session/exchange.go", Old: " || m.durableEpoch < m.epoch"},
+		replacement: labtest.Replacement{File: "internal/session/exchange.go", Old: " || dl.durableEpoch < dl.epoch"},
 	},
 	{
 		name: "unverified open exchange", invariant: "only a verified follower is promoted",
@@ -49,15 +49,15 @@ var mutants = []struct {
 	},
 	{
 		name: "replay of a slot with hidden state", invariant: "no state is rolled back",
-		replacement: labtest.Replacement{File: "internal/session/failover.go", Old: "m.semantics.IsDeterministic(message)", New: "true"},
+		replacement: labtest.Replacement{File: "internal/session/legfailure.go", Old: "lf.semantics.IsDeterministic(message)", New: "true"},
 	},
 	{
 		name: "slow primary is replaced", invariant: "no state is rolled back",
-		replacement: labtest.Replacement{File: "internal/session/machine.go", Old: "m.advanceFailover()", New: "if m.primary != nil && m.primary.isOpen() && !m.isAnswered() && m.now > m.inputs.activityTime+time.Second { m.failLeg(m.primary, io.ErrNoProgress) }; m.advanceFailover()"},
+		replacement: labtest.Replacement{File: "internal/session/machine.go", Old: "m.failovers.advanceFailover()", New: "if m.primary != nil && m.primary.isOpen() && !m.isAnswered() && m.now > m.inputs.activityTime+time.Second { m.failures.failLeg(m.primary, io.ErrNoProgress) }; m.failovers.advanceFailover()"},
 	},
 	{
 		name: "failure after the hold timeout", invariant: "an input fails only if no full machine can answer it",
-		replacement: labtest.Replacement{File: "internal/session/exchange.go", Old: "m.options.UnsupportedTimeout-x.heldDuration", New: "0"},
+		replacement: labtest.Replacement{File: "internal/session/exchange.go", Old: "dl.options.UnsupportedTimeout-x.heldDuration", New: "0"},
 	},
 	{
 		name: "no competitor for a replacement", invariant: "a healthy decoy keeps the session going",
@@ -93,23 +93,23 @@ var mutants = []struct {
 	},
 	{
 		name: "a reply precedes its delta", invariant: "the visit's log has each confirmed write once",
-		replacement: labtest.Replacement{File: "internal/session/visit.go", Old: "m.primary.deltas.isEmpty() && "},
+		replacement: labtest.Replacement{File: "internal/session/visit.go", Old: "vk.primary.deltas.isEmpty() && "},
 	},
 	{
 		name: "a replacement appends repeated deltas", invariant: "the visit's log has each confirmed write once",
-		replacement: labtest.Replacement{File: "internal/session/statecheck.go", Old: "l.deltas.consumed == m.log.accepted && "},
+		replacement: labtest.Replacement{File: "internal/session/conversation.go", Old: "l.deltas.consumed == cv.log.accepted && "},
 	},
 	{
 		name: "a command precedes another connection's delta", invariant: "the visit's log has each confirmed write once",
-		replacement: labtest.Replacement{File: "internal/session/visit.go", Old: "return m.log.isCurrent(v.status.Version) && v.status", New: "return v.status"},
+		replacement: labtest.Replacement{File: "internal/session/visit.go", Old: "return vk.log.isCurrent(v.status.Version) && v.status", New: "return v.status"},
 	},
 	{
 		name: "a follower lacks another connection's delta", invariant: "the visit's log has each confirmed write once",
-		replacement: labtest.Replacement{File: "internal/session/statecheck.go", Old: "\t\tm.sendStateInput(l, input)"},
+		replacement: labtest.Replacement{File: "internal/session/statecheck.go", Old: "\t\trp.keeper.sendStateInput(l, input)"},
 	},
 	{
 		name: "promotion before the verdict", invariant: "no state is rolled back",
-		replacement: labtest.Replacement{File: "internal/session/statecheck.go", Old: "len(l.check.pending) == 0 && "},
+		replacement: labtest.Replacement{File: "internal/session/conversation.go", Old: "len(l.check.pending) == 0 && "},
 	},
 	{
 		name: "promotion before the log is applied", invariant: "the visit's log has each confirmed write once",
