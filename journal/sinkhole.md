@@ -19,7 +19,7 @@ Linux lists every socket of a network namespace, so a permanent listener must be
 
 The seccomp filter passes `connect` and `sendto` to the machine if the address has the length of an IP address. The machine binds exactly
 that address, and lets the call continue. Isolation does not depend on it: without a listener the slot's own stack refuses the attempt.
-A DNS socket is connected to its last client before the reply, so it is no listener either. A slot that uses no network now has no sinkhole socket.
+A DNS socket is connected to its last client before the reply, so it is no listener either. The calls are limited to 1,000 a second, since a UDP flood would otherwise use the host's processors outside its slot's budget. A slot that uses no network now has no sinkhole socket.
 
 An agent's sinkhole is already in another namespace than its hosts. It never learns of a half-open scan, so each SYN to another port is still logged.
 

@@ -5,9 +5,21 @@ import (
 	"fmt"
 	"net/netip"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 )
+
+// destinationRate and destinationBurst bound the calls of connect(2) and sendto(2) a second. Each
+// takes processor time outside the sandbox's budget, and flooding programs repeat them.
+const destinationRate, destinationBurst = 1000, 10_000
+
+// delayDestination returns when the sandbox may make its next such call.
+func (h *Handler) delayDestination() {
+	h.destinationStart.Do(func() { h.destinationCalls = rate.NewLimiter(destinationRate, destinationBurst) })
+	time.Sleep(h.destinationCalls.Reserve().Delay())
+}
 
 // prepareDestination precedes a connect(2) or sendto(2). A program that changes the
 // address afterwards is only refused by its own kernel stack.

@@ -18,6 +18,7 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
@@ -67,6 +68,9 @@ type Handler struct {
 	// systemName is nil while uname(2) needs no change.
 	systemName   atomic.Pointer[unix.Utsname]
 	correctTimes atomic.Pointer[func(FileTimes) FileTimes]
+
+	destinationStart sync.Once
+	destinationCalls *rate.Limiter
 
 	namesMutex sync.Mutex
 	tempNames  *shell.TempNames // nil before Bind
@@ -242,6 +246,8 @@ func (h *Handler) decideCall(call notification, isPending func() bool) response 
 		h.hasMessageQueues.CompareAndSwap(false, call.number == unix.SYS_MQ_OPEN)
 		h.hasLastingState.Store(true)
 		return continueResponse
+	case unix.SYS_CONNECT, unix.SYS_SENDTO:
+		h.delayDestination()
 	case unix.SYS_UNAME:
 		if h.systemName.Load() == nil {
 			return continueResponse
