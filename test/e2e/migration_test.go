@@ -101,7 +101,7 @@ func startMovingCluster(t *testing.T, options lab.Options) (*cluster, []*movingC
 	_, err := os.Stat("testdata/node_modules/nodes7")
 	testenv.Require(t, err == nil, "the test needs nodeS7")
 	options.Rules, options.ReturnTTL = []byte(migrationRules), time.Hour
-	options.CheapCounts = map[string]int{"ssh": 6, "postgres": 3, "mysql": 3, "smtp": 3, "modbus": 3, "s7comm": 3}
+	options.CheapCounts = map[string]int{"ssh": 9, "postgres": 3, "mysql": 3, "smtp": 3, "modbus": 3, "s7comm": 3}
 	c := startCluster(t, options)
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -280,6 +280,47 @@ func countWithoutPause(t *testing.T, clients []*movingClient) (stop func() (long
 	}
 }
 
+// startTyping starts a terminal on each tier, which types commands key by key and checks each echo. The result stops that.
+func (c *cluster) startTyping(t *testing.T) (stop func()) {
+	const command = "echo >> /tmp/typed; cat /tmp/typed | wc -l"
+	var load errgroup.Group
+	var isStopped atomic.Bool
+	for _, setup := range []string{"", "factor 91; "} {
+		g := c.takeTarget(t, "ssh")
+		terminal := g.startPipedClient(g.newSSHCommand("ssh", "-tt", "target"))
+		readThrough := func(suffix string) (text string, err error) {
+			for piece := ""; err == nil && !strings.HasSuffix(text, suffix); text += piece {
+				piece, err = terminal.stdout.ReadString(suffix[len(suffix)-1])
+			}
+			return text, err
+		}
+		_, err := readThrough("# ")
+		terminal.sendLine(setup + "echo ready")
+		_, promptErr := readThrough("# ")
+		testenv.RequireNoError(t, errors.Join(err, promptErr))
+		load.Go(func() error {
+			for count := 1; !isStopped.Load(); count++ {
+				for _, key := range []byte(command) {
+					time.Sleep(10 * time.Millisecond)
+					_, writeErr := terminal.stdin.Write([]byte{key})
+					if echo, err := terminal.stdout.ReadByte(); echo != key {
+						return fmt.Errorf("the key %q of command %d has the echo %q: %w", key, count, echo, errors.Join(writeErr, err))
+					}
+				}
+				_, writeErr := io.WriteString(terminal.stdin, "\r")
+				if reply, err := readThrough("# "); !regexp.MustCompile(fmt.Sprint(`[\r\n]`, count, `\r\n`)).MatchString(reply) {
+					return fmt.Errorf("command %d has the reply %q: %w", count, reply, errors.Join(writeErr, err))
+				}
+			}
+			return nil
+		})
+	}
+	return func() {
+		isStopped.Store(true)
+		testenv.RequireNoError(t, load.Wait())
+	}
+}
+
 // The SSH clients rekey after 256 bytes, and each of their commands is a vote.
 func TestBusySessionsSurviveTheirProxy(t *testing.T) {
 	t.Parallel()
@@ -287,7 +328,9 @@ func TestBusySessionsSurviveTheirProxy(t *testing.T) {
 		t.Run(string(mode), func(t *testing.T) {
 			t.Parallel()
 			c, clients := startMovingCluster(t, lab.Options{ProxyCount: 2, Sessions: config.Sessions{AckGate: mode}})
-			finishTransfers := c.startTransfers(t)
+			c.RunCLI(t, "drain", "proxy-2", "--wait")
+			finishTransfers, stopTyping := c.startTransfers(t), c.startTyping(t)
+			c.RunCLI(t, "drain", "proxy-2", "--undo")
 			for round, fault := range [][2]lab.Action{{"kill", "restart"}, {"pause", "resume"}, {"partition", "heal"}} {
 				name, successor := fmt.Sprint("proxy-", 1+round%2), fmt.Sprint("proxy-", 2-round%2)
 				testenv.WaitUntil(t, "all sessions have a checkpoint", func() bool {
@@ -306,7 +349,8 @@ func TestBusySessionsSurviveTheirProxy(t *testing.T) {
 				})
 			}
 			incrementAround(clients, "the last handoff", func() { escalateClients(clients[:len(clients)/2]) })
-			c.expectWholeSessions(t, len(clients)+4, len(clients)+2)
+			stopTyping()
+			c.expectWholeSessions(t, len(clients)+6, len(clients)+3)
 			finishTransfers()
 		})
 	}

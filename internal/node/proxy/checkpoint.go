@@ -171,9 +171,10 @@ func (r *relay) listExternals() []*snapshot.Externals {
 }
 
 // discardAcknowledgedOutput reports whether the socket's queue has all bytes that the attacker may lack.
-func (r *relay) discardAcknowledgedOutput() (isComplete bool) {
+// It assumes so if that keeps fewer than minSize.
+func (r *relay) discardAcknowledgedOutput(minSize int) (isComplete bool) {
 	size, writtenOffset := r.socket.queue.getRetainedSize()
-	if size == 0 || size < minDiscardedSize && r.commits.hasCheckpoint {
+	if size == 0 || size < minSize {
 		return true
 	}
 	// A write that follows getRetainedSize only makes the result smaller.
@@ -184,7 +185,9 @@ func (r *relay) discardAcknowledgedOutput() (isComplete bool) {
 // buildCheckpointLocked fills in next. The session must be at rest.
 func (r *relay) buildCheckpointLocked(next *pendingCommit) (err error) {
 	e := &r.commits.encoder
-	if isComplete := r.discardAcknowledgedOutput(); !isComplete && !r.commits.hasCheckpoint && r.owner.epoch == 0 {
+	if r.commits.hasCheckpoint || r.owner.epoch > 0 {
+		r.discardAcknowledgedOutput(minDiscardedSize)
+	} else if !r.discardAcknowledgedOutput(0) {
 		return errUnkeptOutput
 	}
 	next.buffers = checkpointBufferPool.Get().(*checkpointBuffers)

@@ -244,7 +244,7 @@ func (r *relay) commitIfDueLocked() {
 func (r *relay) buildEmptyCommitLocked() *pendingCommit {
 	empty := &pendingCommit{point: r.socket.queue.getEnd(), requiredVersion: r.visit.writtenVersion}
 	empty.LogStart, empty.LogEnd = r.commits.encoder.logEnd, r.commits.encoder.logEnd
-	r.discardAcknowledgedOutput()
+	r.discardAcknowledgedOutput(idleRetainedSize / 4)
 	return empty
 }
 
@@ -306,7 +306,7 @@ func (r *relay) submitCommitLocked(next *pendingCommit) {
 		k.number, k.hasCheckpoint = k.session.Commit(next.Commit), next.buffers != nil
 	}
 	next.releaseBuffers()
-	if session := k.getLatestSession(); session != nil {
+	if session := k.getLatestSession(); session != nil && !session.IsConfirmed(k.number) {
 		session.Notify(k.number, func() { r.handleConfirmed(next) })
 	} else {
 		r.handleConfirmed(next)
@@ -360,7 +360,7 @@ func (r *relay) reviewCommits() {
 	}
 	defer r.mutex.Unlock()
 	k := &r.commits
-	if size, _ := r.socket.queue.getRetainedSize(); size > idleRetainedSize && r.discardAcknowledgedOutput() {
+	if size, _ := r.socket.queue.getRetainedSize(); size > idleRetainedSize && r.discardAcknowledgedOutput(0) {
 		if remainingSize, _ := r.socket.queue.getRetainedSize(); remainingSize < size {
 			r.socket.queue.isCommitDue.Store(true)
 		}
