@@ -214,3 +214,18 @@ func TestOwnerDropsASessionWhoseSuccessorDiesBeforeItsStatement(t *testing.T) {
 	}
 	w.requireSessions(0, stallLimit)
 }
+
+// ownerModel fails the test at a confirmation.
+func TestArbitersThatHaveLostTheirVotesConfirmNoFormerOwner(t *testing.T) {
+	w := startCluster(t, 2, 1, 3)
+	w.isolateNode("proxy0")
+	w.runFor(time.Second)
+	for _, candidate := range w.arbiters {
+		w.killProcess(candidate.Name)
+		w.startProcess(candidate.Name)
+		delete(w.isCut, [2]string{"proxy0", candidate.Name})
+		delete(w.isCut, [2]string{candidate.Name, "proxy0"})
+	}
+	w.runFor(5 * time.Second)
+	w.requireSessions(1, testTimeouts.Takeover+stallLimit)
+}
