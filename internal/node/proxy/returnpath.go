@@ -16,6 +16,8 @@ import (
 
 const (
 	returnPathInterval = 500 * time.Millisecond
+	// Closed sockets are checked in one of closedCheckPeriod rounds, since the kernel searches its whole table for them.
+	closedCheckPeriod = 4
 	// unansweredSegmentLimit is the number of consecutive retransmissions or window
 	// probes after which a flow's switch is checked.
 	unansweredSegmentLimit = 2
@@ -29,10 +31,10 @@ const (
 func (s *server) maintainReturnPaths(ctx context.Context) {
 	// carriedCounts has the number of unanswered segments at which a switch last took each flow.
 	carriedCounts := map[steer.Flow]uint8{}
-	for sleep.For(ctx, returnPathInterval) {
+	for round := 0; sleep.For(ctx, returnPathInterval); round++ {
 		var claims []steer.Claim
 		counts := map[steer.Flow]uint8{}
-		for claim, count := range s.listStalledFlows() {
+		for claim, count := range s.listStalledFlows(round%closedCheckPeriod == 0) {
 			if counts[claim.Flow] = count; count != carriedCounts[claim.Flow] {
 				claims = append(claims, claim)
 			}
@@ -45,7 +47,7 @@ func (s *server) maintainReturnPaths(ctx context.Context) {
 }
 
 // listStalledFlows returns the number of unanswered segments of each flow that has reached the limit.
-func (s *server) listStalledFlows() map[steer.Claim]uint8 {
+func (s *server) listStalledFlows(includesClosed bool) map[steer.Claim]uint8 {
 	counts := map[steer.Claim]uint8{}
 	for key := range s.connections.Range {
 		c := key.(*connection)
@@ -55,6 +57,9 @@ func (s *server) listStalledFlows() map[steer.Claim]uint8 {
 				counts[steer.Claim{Flow: c.getFlow(), Epoch: epoch, CreatesEntry: true}] = count
 			}
 		}
+	}
+	if !includesClosed {
+		return counts
 	}
 	closedClaims := maps.Collect(s.steering.closedClaims.Range)
 	if len(closedClaims) == 0 {
