@@ -25,7 +25,10 @@ The price is that a silent standby stalls its owner's sessions for `standby_time
 - **One ballot for a connection's term, not for each session.** A takeover of 2,000 sessions is two round trips to five arbiters. A drain has a ballot for each session.
 - **Two values, and the first request wins.** No rounds are needed. A split vote ends when the standby gives up, which it may always do.
 - **Votes stay in memory.** A term names its arbiters' incarnations, so an old or empty disk does not matter. A restart starts a new term within 500 ms.
-- **The switches alone suffice for the owner.** A standby needs a switch anyway. Without that rule, the owner on one of three machines would never continue after the other two have rebooted.
+- **The switches and one capture node suffice for the owner.** A standby needs a switch anyway, and a plain majority would stop a healthy owner with three other machines.
+  At first the switches alone sufficed. But then no standby could win after the only switch's process had died with the owner, which 8d213c5 survived.
+- **A restart is evidence.** A side that sees a restart, and afterwards still has the votes of the other kind of arbiter, has won. Both cannot see that, since the restarts
+  would precede each other. `TestBallotHasOneWinner` fails without the order.
 - **A side reads the votes before it asks for any.** Otherwise a proxy that can send but not receive would take votes that it can never count.
 - **The result names the last applied batch.** The former owner keeps the sessions that the standby did not have by then, such as those that began after its pause.
 - **The result is announced after the flows are claimed.** A former owner that closed its socket earlier would answer the next segment with a reset.
@@ -35,7 +38,7 @@ Nothing is all-to-all: a proxy has three standbys and five arbiters. Only a swit
 ## Simulation
 
 `TestRandomFaults` runs 2 to 5 proxies with pauses, one-way cuts, resets, restarts, transfers and false reports. 3,000 seeds passed at the first attempt, so it was checked with
-ten mutations, of which its 96 default seeds found eight. The other two removed a check that a second one repeats.
+ten mutations, of which its 96 default seeds found eight. The other two removed a check that a second one appears to repeat.
 
 It missed one fault, because its liveness check excused it: an owner waited ten minutes for the statement of a standby that had won a ballot and died. A lab test found that.
 The owner now drops those sessions 5 s after the disconnect. With 2 s, 4 of 4,000 seeds dropped a session whose standby was only slow.
@@ -67,5 +70,5 @@ That share includes the copy of uploads to the standby's transcript. With the ch
 ## What remains
 
 - A session is lost if its proxy fails between the release of one standby and the copy to the next, or just after its adoption.
-- A ballot stays open if the standby dies while most arbiters, including a switch, restart before the next term. Its sessions stall, and are dropped after ten minutes.
+- A ballot stays open if a proxy dies while a switch and several capture nodes restart before the next term. An owner drops those sessions after ten minutes.
 - A new connection that reaches a paused proxy in the 400 ms before the switch avoids it waits for that proxy.

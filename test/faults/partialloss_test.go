@@ -81,4 +81,3 @@ func TestLateReportOfALossSparesReturnedSessions(t *testing.T) {
 	c.waitForLogLine("proxy-1", "taken_count=4")
 	requireReplies(t, clients)
 }
-

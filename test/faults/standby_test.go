@@ -42,6 +42,15 @@ func TestTakeoverNeedsOnlyTwoCaptureMachines(t *testing.T) {
 	requireReplies(t, clients)
 }
 
+func TestTakeoverFollowsTheReturnOfASwitchThatFailedWithTheOwner(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{})
+	clients := c.startSilentClients(2)
+	testenv.RequireNoError(t, errors.Join(c.Kill("switch-1"), c.Kill("proxy-1"), c.Restart("switch-1")))
+	requireReplies(t, clients)
+	c.checkHistories(clients...)
+}
+
 func TestSessionsOutliveTheirStandbysWithoutASwitchProcess(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "smtp", lab.Options{ProxyCount: 4, Sessions: shippedTimeouts})

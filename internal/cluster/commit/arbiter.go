@@ -25,6 +25,8 @@ type Message struct {
 	Vote
 	// Incarnation identifies the arbiter's memory.
 	Incarnation uint64
+	// Round is copied from a request to its reply.
+	Round uint64
 }
 
 // Arbiter gives its vote in each ballot to the first side that asks. It stores nothing on disk:
@@ -51,5 +53,5 @@ func (a *Arbiter) HandleRequest(request Message) Message {
 	if request.IsFinal || !hasVoted && request.Side != SideNone && request.Incarnation == a.incarnation {
 		vote, a.votes[request.Ballot] = request.Vote, request.Vote
 	}
-	return Message{Vote: vote, Incarnation: a.incarnation}
+	return Message{Vote: vote, Incarnation: a.incarnation, Round: request.Round}
 }

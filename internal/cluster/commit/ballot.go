@@ -1,6 +1,9 @@
 package commit
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Voter is one incarnation of an arbiter.
 type Voter struct {
@@ -31,32 +34,17 @@ type ballot struct {
 	side   Side
 	voters []Voter
 	states []voterState
+	// round counts the calls of readVotes. replyRounds has that of each voter's latest reply.
+	round       uint64
+	replyRounds []uint64
+	// switchRestartRound and otherRestartRound are 0, or the round in which a voter of that kind was first seen to have restarted.
+	switchRestartRound, otherRestartRound uint64
 	// final is the standby's statement, once that is known.
 	final Vote
 }
 
 func newBallot(id uint64, side Side, voters []Voter) *ballot {
-	return &ballot{id: id, side: side, voters: voters, states: make([]voterState, len(voters))}
-}
-
-// hasQuorum counts the voters that are in one of states. Any quorum of the owner intersects any of
-// the standby. The switches alone suffice for the owner, since a standby needs one to get a flow.
-func (b *ballot) hasQuorum(side Side, states ...voterState) bool {
-	var count, switchCount, missingSwitchCount int
-	for index, voter := range b.voters {
-		switch isCounted := slices.Contains(states, b.states[index]); {
-		case isCounted && voter.IsSwitch:
-			count, switchCount = count+1, switchCount+1
-		case isCounted:
-			count++
-		case voter.IsSwitch:
-			missingSwitchCount++
-		}
-	}
-	if side == SideOwner {
-		return 2*count >= len(b.voters) || switchCount > 0 && missingSwitchCount == 0
-	}
-	return 2*count > len(b.voters) && (switchCount > 0 || missingSwitchCount == 0)
+	return &ballot{id: id, side: side, voters: voters, states: make([]voterState, len(voters)), replyRounds: make([]uint64, len(voters))}
 }
 
 // getWinner returns SideNone while the ballot is open. A standby may still give up a ballot
@@ -67,8 +55,8 @@ func (b *ballot) getWinner() Side {
 		return b.final.Side
 	case b.hasQuorum(SideOwner, voterForOwner):
 		return SideOwner
-	case b.side == SideStandby && b.hasQuorum(SideStandby, voterForStandby):
-		return SideStandby
+	case b.hasQuorum(b.side, stateBySide[b.side]), b.hasQuorumAfterRestart():
+		return b.side
 	}
 	return SideNone
 }
@@ -80,30 +68,37 @@ func (b *ballot) isSplit() bool {
 
 // readVotes starts a round.
 func (b *ballot) readVotes(ask AskFunc) {
+	b.round++
 	for index, voter := range b.voters {
 		if b.states[index] < voterForOwner {
 			b.states[index] = voterSilent
 		}
-		ask(voter.Name, Message{Vote: Vote{Ballot: b.id}})
+		ask(voter.Name, Message{Vote: Vote{Ballot: b.id}, Round: b.round})
 	}
 }
 
 func (b *ballot) handleReply(arbiterName string, reply Message, ask AskFunc) {
-	index := slices.IndexFunc(b.voters, func(voter Voter) bool { return voter.Name == arbiterName })
-	if reply.IsFinal {
+	switch index := slices.IndexFunc(b.voters, func(voter Voter) bool { return voter.Name == arbiterName }); {
+	case reply.IsFinal:
 		b.final = reply.Vote
-	}
-	if reply.IsFinal || index < 0 || reply.Incarnation != b.voters[index].Incarnation || reply.Side > SideStandby {
 		return
+	case index < 0 || reply.Side > SideStandby:
+		return
+	case reply.Incarnation == b.voters[index].Incarnation:
+		b.states[index], b.replyRounds[index] = max(b.states[index], stateBySide[reply.Side]), max(b.replyRounds[index], reply.Round)
+	case b.voters[index].IsSwitch:
+		b.switchRestartRound = cmp.Or(b.switchRestartRound, b.round)
+	default:
+		b.otherRestartRound = cmp.Or(b.otherRestartRound, b.round)
 	}
-	b.states[index] = max(b.states[index], stateBySide[reply.Side])
-	if !b.hasQuorum(b.side, voterUndecided, voterAsked, stateBySide[b.side]) {
+	possible := []voterState{voterUndecided, voterAsked, stateBySide[b.side]}
+	if !b.hasQuorum(b.side, possible...) && (b.getRestartRound() == 0 || !b.countVoters(0, possible...).isRestartQuorum(b.side)) {
 		return
 	}
 	for index, voter := range b.voters {
 		if b.states[index] == voterUndecided {
 			b.states[index] = voterAsked
-			ask(voter.Name, Message{Vote: Vote{Ballot: b.id, Side: b.side}, Incarnation: voter.Incarnation})
+			ask(voter.Name, Message{Vote: Vote{Ballot: b.id, Side: b.side}, Incarnation: voter.Incarnation, Round: b.round})
 		}
 	}
 }

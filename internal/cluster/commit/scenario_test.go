@@ -13,8 +13,8 @@ import (
 const stallLimit = 250 * time.Millisecond
 
 // startCluster returns when each of six sessions on proxy0 is protected.
-func startCluster(t *testing.T, proxyCount, switchCount, captureCount int) *world {
-	w := newWorld(t, 1, proxyCount, switchCount, captureCount)
+func startCluster(t *testing.T, proxyCount, captureCount int) *world {
+	w := newWorld(t, 1, proxyCount, 1, captureCount)
 	w.runFor(2 * time.Second)
 	for range 6 {
 		w.openSession("proxy0")
@@ -59,7 +59,7 @@ func runForEachFault(t *testing.T, test func(t *testing.T, proxyCount int, injec
 
 func TestSessionsOutliveTheirOwnerAndTwoCaptureNodes(t *testing.T) {
 	runForEachFault(t, func(t *testing.T, proxyCount int, injectFault func(*world, string)) {
-		w := startCluster(t, proxyCount, 1, 4)
+		w := startCluster(t, proxyCount, 4)
 		for _, name := range []string{"proxy0", "capture0", "capture1"} {
 			injectFault(w, name)
 		}
@@ -68,11 +68,11 @@ func TestSessionsOutliveTheirOwnerAndTwoCaptureNodes(t *testing.T) {
 	})
 }
 
-func TestSessionsOutliveAllOtherProxiesAndCaptureNodes(t *testing.T) {
+func TestSessionsOutliveAllOtherMachinesButTheSwitch(t *testing.T) {
 	runForEachFault(t, func(t *testing.T, proxyCount int, injectFault func(*world, string)) {
-		w := startCluster(t, proxyCount, 1, 4)
+		w := startCluster(t, proxyCount, 4)
 		for _, name := range w.listNames() {
-			if name != "proxy0" && name != "switch0" {
+			if name != "proxy0" && name != "capture0" && name != "switch0" {
 				injectFault(w, name)
 			}
 		}
@@ -83,7 +83,7 @@ func TestSessionsOutliveAllOtherProxiesAndCaptureNodes(t *testing.T) {
 
 func TestSessionsOutliveAllOtherProxiesAndTheSwitchProcess(t *testing.T) {
 	runForEachFault(t, func(t *testing.T, proxyCount int, injectFault func(*world, string)) {
-		w := startCluster(t, proxyCount, 1, 3)
+		w := startCluster(t, proxyCount, 3)
 		for _, name := range slices.Concat(w.proxyNames[1:], []string{"switch0", "capture0"}) {
 			injectFault(w, name)
 		}
@@ -93,7 +93,7 @@ func TestSessionsOutliveAllOtherProxiesAndTheSwitchProcess(t *testing.T) {
 }
 
 func TestTakeoverFollowsTheRestartOfEveryArbiter(t *testing.T) {
-	w := startCluster(t, 2, 1, 3)
+	w := startCluster(t, 2, 3)
 	for _, candidate := range w.arbiters {
 		w.killProcess(candidate.Name)
 		w.startProcess(candidate.Name)
@@ -105,7 +105,7 @@ func TestTakeoverFollowsTheRestartOfEveryArbiter(t *testing.T) {
 }
 
 func TestReplacedStandbyIsFollowedByAnother(t *testing.T) {
-	w := startCluster(t, 3, 1, 3)
+	w := startCluster(t, 3, 3)
 	w.processes["proxy1"].isPaused = true
 	w.runFor(time.Second)
 	w.killProcess("proxy0")
@@ -121,7 +121,7 @@ func TestReplacedStandbyIsFollowedByAnother(t *testing.T) {
 
 func TestCutBetweenOwnerAndStandbyMovesNothing(t *testing.T) {
 	for _, link := range [][2]string{{"proxy0", "proxy1"}, {"proxy1", "proxy0"}} {
-		w := startCluster(t, 2, 1, 3)
+		w := startCluster(t, 2, 3)
 		w.isCut[link] = true
 		w.runFor(5 * time.Second)
 		w.requireSessions(0, stallLimit)
@@ -129,7 +129,7 @@ func TestCutBetweenOwnerAndStandbyMovesNothing(t *testing.T) {
 }
 
 func TestPausedOwnerKeepsItsSessionsWhileNoSwitchAnswers(t *testing.T) {
-	w := startCluster(t, 2, 1, 3)
+	w := startCluster(t, 2, 3)
 	w.killProcess("switch0")
 	w.runFor(2 * arbiterTimeout)
 	w.processes["proxy0"].isPaused = true
@@ -150,17 +150,17 @@ func (w *world) flapProcess(name string, pauseDuration time.Duration) {
 
 func TestFlappingProxyCausesNoCascade(t *testing.T) {
 	for pauseDuration, expectedMoveCount := range map[time.Duration]int{300 * time.Millisecond: 0, 700 * time.Millisecond: 1} {
-		w := startCluster(t, 4, 1, 3)
+		w := startCluster(t, 4, 3)
 		w.flapProcess("proxy0", pauseDuration)
 		w.requireSessions(expectedMoveCount, testTimeouts.Takeover+stallLimit)
 	}
-	w := startCluster(t, 2, 1, 3)
+	w := startCluster(t, 2, 3)
 	w.flapProcess("proxy1", 700*time.Millisecond)
 	w.requireSessions(0, stallLimit)
 }
 
 func TestSuccessorThatIsSlowedByItsAdoptionsKeepsThem(t *testing.T) {
-	w := startCluster(t, 3, 1, 3)
+	w := startCluster(t, 3, 3)
 	w.killProcess("proxy0")
 	w.runFor(500 * time.Millisecond)
 	w.processes["proxy1"].isPaused = true
@@ -201,7 +201,7 @@ func FuzzDifference(f *testing.F) {
 }
 
 func TestOwnerDropsASessionWhoseSuccessorDiesBeforeItsStatement(t *testing.T) {
-	w := startCluster(t, 2, 1, 3)
+	w := startCluster(t, 2, 3)
 	owner := w.sessions[0].getOwner()
 	for len(w.sessions[0].owners) == 1 {
 		owner.transferSession()
@@ -217,7 +217,7 @@ func TestOwnerDropsASessionWhoseSuccessorDiesBeforeItsStatement(t *testing.T) {
 
 // ownerModel fails the test at a confirmation.
 func TestArbitersThatHaveLostTheirVotesConfirmNoFormerOwner(t *testing.T) {
-	w := startCluster(t, 2, 1, 3)
+	w := startCluster(t, 2, 3)
 	w.isolateNode("proxy0")
 	w.runFor(time.Second)
 	for _, candidate := range w.arbiters {
@@ -228,4 +228,29 @@ func TestArbitersThatHaveLostTheirVotesConfirmNoFormerOwner(t *testing.T) {
 	}
 	w.runFor(5 * time.Second)
 	w.requireSessions(1, testTimeouts.Takeover+stallLimit)
+}
+
+func (w *world) restartProcesses(outage time.Duration, names ...string) {
+	for _, name := range names {
+		w.killProcess(name)
+	}
+	w.runFor(outage)
+	for _, name := range names {
+		w.startProcess(name)
+	}
+	w.runFor(time.Second)
+}
+
+func TestSessionsOutliveTheRestartOfTheirStandbyAndEveryCaptureNode(t *testing.T) {
+	const outage = 10 * time.Second
+	w := startCluster(t, 2, 3)
+	w.restartProcesses(outage, "proxy1", "capture0", "capture1", "capture2")
+	w.requireSessions(0, outage+2*stallLimit)
+}
+
+func TestSessionsOutliveTheRestartOfTheirOwnerAndTheOnlySwitch(t *testing.T) {
+	const outage = 10 * time.Second
+	w := startCluster(t, 2, 3)
+	w.restartProcesses(outage, "proxy0", "switch0")
+	w.requireSessions(1, outage+2*stallLimit)
 }

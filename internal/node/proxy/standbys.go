@@ -78,8 +78,8 @@ func (s *server) dialArbiter(ctx context.Context, captureTLS *tls.Config, name s
 	return transport.DialArbiter(ctx, captureTLS, node.Node)
 }
 
-// buildStandbySettings spreads the proxies' standbys and arbiters evenly. Nodes on the
-// proxy's own machine come last, since they fail with it.
+// buildStandbySettings spreads the proxies' standbys and arbiters evenly. Nodes on the proxy's own machine come
+// last, since they fail with it. Its capture node comes first, so that the proxy can outlive all other machines but a switch's.
 func buildStandbySettings(deployment *config.Deployment, self config.Node) standby.Settings {
 	settings := standby.Settings{
 		DisableTakeover: deployment.Sessions.DisableTakeover,
@@ -105,7 +105,11 @@ func buildStandbySettings(deployment *config.Deployment, self config.Node) stand
 	for _, node := range orderNodes(nodesByRole[pki.RoleProxy]) {
 		settings.Peers = append(settings.Peers, standby.Peer{Name: node.Name, Address: node.Address, IsLocal: node.Machine == self.Machine})
 	}
-	for _, node := range slices.Concat(orderNodes(nodesByRole[pki.RoleSwitch]), orderNodes(nodesByRole[pki.RoleCapture])) {
+	captures := orderNodes(nodesByRole[pki.RoleCapture])
+	if index := slices.IndexFunc(captures, func(node config.Node) bool { return node.Machine == self.Machine }); index >= 0 {
+		captures = slices.Concat(captures[index:], captures[:index])
+	}
+	for _, node := range slices.Concat(orderNodes(nodesByRole[pki.RoleSwitch]), captures) {
 		settings.Arbiters = append(settings.Arbiters, commit.Candidate{Name: node.Name, Machine: node.Machine, IsSwitch: node.Role == pki.RoleSwitch})
 	}
 	return settings

@@ -20,9 +20,10 @@ import (
 var (
 	// ErrLost means that another proxy owns the session.
 	ErrLost = errors.New("another proxy has taken the session over")
-	// ErrNoStandby and ErrRefused leave a session with its owner.
+	// ErrNoStandby leaves a session with its owner.
 	ErrNoStandby = commit.ErrNoStandby
-	ErrRefused   = errors.New("the standby has not adopted the session")
+	// ErrRefused does so after an offer.
+	ErrRefused = errors.New("the standby has not adopted the session")
 )
 
 type (

@@ -139,6 +139,7 @@ func (n *Node) TakeOver(ctx context.Context, ownerName string, hasExited bool) {
 		}
 		return false
 	})
-	for n.matchReceivers(ownerName, (*commit.Receiver).IsTakingOver) && sleep.For(ctx, takeoverPollInterval) {
+	for n.matchReceivers(ownerName, (*commit.Receiver).IsTakingOver) && ctx.Err() == nil {
+		sleep.For(ctx, takeoverPollInterval)
 	}
 }
