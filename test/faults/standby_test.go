@@ -46,14 +46,14 @@ func TestTakeoverFollowsTheReturnOfASwitchThatFailedWithTheOwner(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "smtp", lab.Options{})
 	clients := c.startSilentClients(2)
-	testenv.RequireNoError(t, errors.Join(c.Kill("switch-1"), c.Kill("proxy-1"), c.Restart("switch-1")))
+	testenv.RequireNoError(t, errors.Join(c.Kill("switch-1"), c.Restart("proxy-1"), c.Restart("switch-1")))
 	requireReplies(t, clients)
 	c.checkHistories(clients...)
 }
 
 func TestSessionsOutliveTheirStandbysWithoutASwitchProcess(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, "smtp", lab.Options{ProxyCount: 4, Sessions: shippedTimeouts})
+	c := startCluster(t, "smtp", lab.Options{ProxyCount: 4})
 	clients := c.startSessions(40, sender)["proxy-1"]
 	c.waitForCheckpoints(len(clients))
 	stopLoad := keepBusy(t, clients[1:], 0)

@@ -209,9 +209,9 @@ func TestReadingClientsAreResetAfterRecovery(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "smtp", lab.Options{})
 
-	// No process of the switch sees the proxy restart.
+	// No process of the switch sees the proxy restart. Its standby restarts too, or it would continue the sessions.
 	clients := c.startSilentClients(3)
-	testenv.RequireNoError(t, errors.Join(c.Kill("switch-1"), c.Restart("proxy-1")))
+	testenv.RequireNoError(t, errors.Join(c.Kill("switch-1"), c.Restart("proxy-1"), c.Restart("proxy-2")))
 	c.waitForService()
 	testenv.RequireNoError(t, c.Restart("switch-1"))
 	requireDisconnects(t, clients)
