@@ -119,8 +119,6 @@ const (
 // Utilization is a decoy host's report to its agent.
 type Utilization struct {
 	CPUPercent int `json:"cpu"`
-	// PressurePercent is as in Load.
-	PressurePercent int `json:"cpu_pressure,omitempty"`
 	// HasSpareResources lets departed visits exceed the session limits of the host's decoys.
 	HasSpareResources bool `json:"spare_resources,omitempty"`
 	// Pressure applies even below those limits.
@@ -167,8 +165,6 @@ type Load struct {
 	HasExpendableSlot bool `json:"expendable,omitempty"`
 	// CPUPercent is the recent utilization of the machine of a bundled full decoy.
 	CPUPercent int `json:"cpu,omitempty"`
-	// PressurePercent is the share of the last second in which tasks of that machine waited for a CPU.
-	PressurePercent int `json:"cpu_pressure,omitempty"`
 	// Speed is measured only for a virtual machine.
 	Speed Speed `json:"speed,omitzero"`
 	// IsResetDue is set while a virtual machine drains or is being reset.

@@ -47,7 +47,6 @@ type hostState struct {
 	contained, ready  bool
 	phase             hostPhase
 	cpuPercent        int
-	pressurePercent   int
 	hasSpareResources bool
 	pressure          link.Pressure
 	canSuspend        bool

@@ -51,7 +51,7 @@ func (l *leaseTable) setUtilization(host *hostState, reported link.Utilization) 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	host.cpuPercent, host.hasSpareResources = min(max(reported.CPUPercent, 0), 100), reported.HasSpareResources
-	host.pressure, host.pressurePercent = reported.Pressure, min(max(reported.PressurePercent, 0), 100)
+	host.pressure = reported.Pressure
 	host.canSuspend, host.canShutDown = reported.CanSuspend && !host.IsSingleSlot(), reported.CanShutDown
 }
 
@@ -60,7 +60,7 @@ func (d *decoyState) getLoadLocked() link.Load {
 	return link.Load{
 		SessionCount: len(d.slots) - idleCount, ClaimedCount: d.stateCounts[slotClaimed], IdleCount: idleCount,
 		ExtraSlotCount: d.getRetentionLimitLocked() - d.getSlotLimit(), HasExpendableSlot: d.hasExpendableSlotLocked(),
-		CPUPercent: d.host.cpuPercent, PressurePercent: d.host.pressurePercent, Speed: d.host.speed.getSpeed(), IsResetDue: d.host.phase != phaseServing,
+		CPUPercent: d.host.cpuPercent, Speed: d.host.speed.getSpeed(), IsResetDue: d.host.phase != phaseServing,
 	}
 }
 
