@@ -24,6 +24,8 @@ The last row also ran in `storm-burst` at scale 0.35, shortened to its larger bu
 
 The rate followed the time for which the vCPUs waited for the hypervisor (54, 9 and 21 s in the three pairs), and Modbus sessions, which have no sandbox, missed too. So pinning saves CPU, but has no demonstrated effect on the rate.
 
+Pinning was [removed later](late-replay-cost.md), when replays began to run commands in parallel.
+
 ## All changes together
 
 Commits cf83a1b and e1797ff ran alternately on the idle VM. Other roles changed between them too.
