@@ -73,6 +73,22 @@ diverge. At most 2 KiB of deltas wait, and none that has a volatile content.
 **Injected delays.** The stand-in slept for each command of a batch in turn, which would have made parallel channels serial again. Replayed `exec`
 channels that arrive together now each wait for their whole delay from that arrival. Triggers and cheap decoys are as before.
 
+## All changes together
+
+Three alternating runs of 74bb2042 and of main after these changes. Other changes to sandboxes lie between them too.
+
+| | Before | After |
+|---|---|---|
+| `ReplayedLine`, CPU ms | 1.94, 1.89, 1.63 | 1.37, 1.16, 1.14 |
+| `PacedReplay`, µs in the host process | 1960, 1935, 1773 | 1680, 1598, 1679 |
+| The same, in sandboxes | 5130, 4804, 4343 | 5201, 4765, 4854 |
+| `CatchUp/parallel`, ms | 67, 59, 59 | 34, 34, 35 |
+| `CatchUp/serial` | 115, 135, 111 | 103, 103, 125 |
+| `CatchUp/upload` | 26, 24, 26 | 28, 23, 26 |
+| `CatchUp/nothing` | 8.9, 8.4, 8.8 | 10.1, 9.5, 10.7 |
+
+So an `exec` and an upload cost about what they did. The last row is a loss whose cause was not found.
+
 ## Not kept
 
 | Option | Result |
