@@ -27,3 +27,10 @@ func TestNetlinkSocketIsOpenedWhileAHookWaitsForTheGuest(t *testing.T) {
 		t.Error("the socket was opened before PrepareNetwork")
 	}
 }
+
+// Adding an interface waits for a lock of the whole machine.
+func TestAuditSocketAddsNoInterface(t *testing.T) {
+	var h Handler
+	h.SetHooks(Hooks{PrepareNetwork: func() { t.Error("PrepareNetwork has run") }})
+	h.decideCall(notification{number: unix.SYS_SOCKET, arguments: [6]uint64{unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_AUDIT}}, nil)
+}

@@ -238,7 +238,8 @@ func (h *Handler) decideCall(call notification, isPending func() bool) response 
 	case unix.SYS_SOCKET, unix.SYS_SOCKETPAIR:
 		h.hasLastingState.Store(true)
 		// ifconfig and route send their ioctl requests through a UDP socket without flags.
-		if family := call.arguments[0]; family == unix.AF_NETLINK || family == unix.AF_INET && call.arguments[1] == unix.SOCK_DGRAM {
+		// PAM and the account tools open an audit socket, which shows no interface.
+		if family := call.arguments[0]; family == unix.AF_NETLINK && call.arguments[2] != unix.NETLINK_AUDIT || family == unix.AF_INET && call.arguments[1] == unix.SOCK_DGRAM {
 			h.runOnce(&h.networkMutex, &h.hooks.PrepareNetwork)
 		}
 		return continueResponse
