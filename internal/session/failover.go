@@ -44,8 +44,8 @@ type failoverState struct {
 	isFirst bool
 	// hangOffset is the transcript's size at the last replay for detectHang. Each command gets one.
 	hangOffset int64
-	// readOnlyEnd is a transcript offset that no write precedes.
-	readOnlyEnd int64
+	// repeatableEnd is the transcript offset up to which verifyRepeatable has succeeded.
+	repeatableEnd int64
 	// phase is that of the replay for an unresponsive primary. earlierDivergenceCount applies again if that answers.
 	phase                  replacementPhase
 	earlierDivergenceCount int

@@ -81,3 +81,38 @@ func TestSilentCommandRepeatsNoWrite(t *testing.T) {
 	h.submitCommand("write")
 	h.expectEffects("send 0 write", "close 1")
 }
+
+// startSilentMachine returns a session whose external full primary, leg 1, has been silent on command for hangTimeout.
+func startSilentMachine(t *testing.T, command string, hasFreeSlot bool) *harness {
+	h := newFullHarness(t, Options{}, command)
+	h.isExternal, h.lacksFreeSlot = true, !hasFreeSlot
+	h.advanceClock(hangTimeout)
+	return h
+}
+
+func TestHungExternalMachineIsReplaced(t *testing.T) {
+	h := startSilentMachine(t, "id", true)
+	h.expectEffects("open 2 full")
+	h.openLeg(2)
+	h.expectEffects("send 2 id")
+	h.sendReply(2, "answer")
+	h.advanceClock(hangMargin)
+	h.expectEffects("close 1", "commit decoy2 failover")
+}
+
+func TestSlowCommandHoldsASecondMachineBriefly(t *testing.T) {
+	h := startSilentMachine(t, "sleep", true)
+	h.expectEffects("open 2 full")
+	h.openLeg(2)
+	h.expectEffects("send 2 sleep")
+	h.advanceClock(hangTimeout)
+	h.expectEffects("close 2")
+	h.advanceClock(time.Hour)
+	h.sendReply(1, "answer")
+	h.expectEffects("deliver answer")
+}
+
+func TestSilentMachineRepeatsNoUnknownProgramAndEvictsNothing(t *testing.T) {
+	startSilentMachine(t, "job", true).expectEffects()
+	startSilentMachine(t, "id", false).expectEffects()
+}

@@ -39,7 +39,7 @@ func (fd *failoverDriver) mayReplaceLivePrimary() bool {
 	case fd.tier == protocol.Full:
 		return fd.failures.isStateDetermined()
 	}
-	return !fd.pool.IsExternal(fd.primary.decoy) || fd.verifyReadOnly()
+	return !fd.pool.IsExternal(fd.primary.decoy) || fd.verifyRepeatable()
 }
 
 // prepareReplacement runs before a replacement is sent any input. It reports whether the primary is unresponsive.
@@ -64,7 +64,7 @@ func (fd *failoverDriver) prepareReplacement() (isUnresponsive bool) {
 	switch replacement := fd.legs.findRole(roleReplacement); {
 	case f.phase == replacementImpossible:
 		fd.releaseReplacements()
-	case fd.tier == protocol.Cheap && fd.pool.IsExternal(fd.primary.decoy) && !fd.verifyReadOnly():
+	case fd.tier == protocol.Cheap && fd.pool.IsExternal(fd.primary.decoy) && !fd.verifyRepeatable():
 		f.phase = replacementImpossible
 		fd.releaseReplacements()
 	case !fd.isReproducible():
@@ -86,6 +86,11 @@ func (fd *failoverDriver) isSlotOfVisit() bool {
 	return fd.options.Retention && fd.tier == protocol.Full
 }
 
+// hasQuorum is false while another connection may be using the slot unnoticed.
+func (fd *failoverDriver) hasQuorum() bool {
+	return !fd.isSlotOfVisit() || !fd.options.Visit.GetStatus().LacksQuorum
+}
+
 func (fd *failoverDriver) releaseReplacements() {
 	fd.releaseFollowers(func(l *leg) bool { return l.role == roleReplacement })
 }
@@ -95,8 +100,8 @@ func (fd *failoverDriver) replaceUnresponsivePrimary() {
 	if fd.failover.phase != replacementReplaying || !fd.isPrimaryUnresponsive() || fd.findVerifiedReplacement() == nil {
 		return
 	}
-	if fd.isSlotOfVisit() && fd.options.Visit.GetStatus().LacksQuorum {
-		return // Another connection may be using the slot.
+	if !fd.hasQuorum() {
+		return
 	}
 	if fd.mayReplaceLivePrimary() {
 		fd.failures.failLeg(fd.primary, errHostUnresponsive)

@@ -2,7 +2,7 @@
 
 State: open
 
-Fixed for a slot's database and for reading sessions on cheap external hosts, and open otherwise. The project had recorded it, and an
+Fixed for a slot's database and for the sessions on external hosts that a replay can restore, and open otherwise. The project had recorded it, and an
 independent tester (a model) reproduced it, as journal-8: a session whose server was stopped got no reply and no close.
 
 ## A slot's database
@@ -19,8 +19,14 @@ independent tester (a model) reproduced it, as journal-8: a session whose server
 - **Cost:** one more replay for each command that is silent for 3 s. A hang stalls a session for about 4 s.
 - **Test:** `TestSessionLeavesAHungCheapExternalServer`, `TestHungExternalPrimaryIsReplaced`, `TestSlowExternalPrimaryIsKept`.
 
+## A full external host
+
+- **Fix:** the same evidence, for a session whose commands are all deterministic, including the unanswered one. It takes only a free machine, and so resets no visit.
+- **Cost:** such a command that is silent for 3 s holds a second machine for its replay and 3 s more, which is then reset.
+- **Test:** `TestSessionLeavesAHungFullExternalHost`, `TestHungExternalMachineIsReplaced`, `TestSlowCommandHoldsASecondMachineBriefly`.
+
 ## Open
 
-- **A full external host.** The same evidence needs a second whole machine for every `sleep 5`, and taking one resets a departed visit. That would trade a stall for lost files. `TestKnownIssueOfAHungExternalServer` shows it.
+- A full external host that hangs within a reply, under a session that no replay restores, or while no machine is free. Its agent cannot tell, as `TestKnownIssueOfAHungExternalServer` shows.
 - A cheap external host that hangs after a session's write ([bounds-2](bounds-2.md)), within a reply, or while no other decoy can reproduce the session.
 - A deadlock inside a database that still accepts connections looks like a lock wait.
