@@ -87,7 +87,7 @@ Three alternating runs of 74bb2042 and of main after these changes. Other change
 | `CatchUp/upload` | 26, 24, 26 | 28, 23, 26 |
 | `CatchUp/nothing` | 8.9, 8.4, 8.8 | 10.1, 9.5, 10.7 |
 
-So an `exec` and an upload cost about what they did. The last row is a loss whose cause was not found.
+So an `exec` and an upload cost about what they did. The last row did not repeat: a second comparison gave 10.1, 10.4 and 10.9 ms before, and 10.4, 9.1 and 9.6 after.
 
 ## Not kept
 
