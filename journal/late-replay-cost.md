@@ -106,3 +106,5 @@ So an `exec` and an upload cost about what they did. The last row did not repeat
 
 Lines of long transcripts are the largest part, and most of their cost is the wakeup of idle CPUs. PostgreSQL's start is about an eighth.
 A guest starts the Go runtime twice to free the low PIDs, at an estimated 2 ms a sandbox.
+A pool's size does not follow the rate of escalations, and it starts two sandboxes at a time. Beside other labs, pools ran empty
+under `real.yaml`. The suspected cause is the kernel's lock on network configuration, which each start takes.
