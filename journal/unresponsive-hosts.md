@@ -34,6 +34,9 @@ survived. The figures are the longest stall of a session on the faulty node.
 
 Detection takes 0.35 s of that. The rest is the replay, here of about 200 commands. Idle sessions stalled for 0.25 s at most.
 
+Later runs at load averages near 40 gave 1.14 s for a full host that was cut off for 36 s, 1.2 s for a partitioned agent, and 0.72 s for a paused cheap host.
+Sessions on healthy nodes stalled for at most 0.16 s.
+
 ## What went wrong
 
 - A probe ended with its link's outage, after 2 s, and the host then no longer counted as silent. A probe now reports whether it was answered.
