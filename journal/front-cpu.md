@@ -40,10 +40,10 @@ cost, but only batches reach it, and a session's messages are too far apart to f
 | Profile-guided optimization, from proxy, capture node and agent under three workloads | Paired | 0% in each role | None | No: each build takes 6 more CPU minutes |
 | Huge pages for code and constants | Paired | -1% | -0.2 ms | No |
 | Huge pages for the heap too | Paired, on shared CPUs | About -4% | None | No: it is at the noise, and needs a repeated `MADV_COLLAPSE` |
-| Two processors for a proxy that uses one core, not four | Switched | Proxy -15% | None | No, see the next rows |
+| Two processors for a proxy that uses one core, not four | Switched | Proxy -15% | None | No: a fixed count prolongs bursts |
 | One processor | Switched | Proxy -37% | +4.9 ms | No |
 | One processor that polls only every 0.7 ms, as an event loop with interrupt moderation would | Switched | A further -3% | +5.6 ms | No |
-| Any number of processors, with 0.45 × √n idle, in place of doubling | Switched | Proxy -1%; -8% on overloaded CPUs | None; +6 ms there | No |
+| Any number of processors, with 0.45 × √n idle, in place of doubling | Switched | Proxy -1%; -8% on overloaded CPUs | None; +6 ms there | Yes, see below |
 | Two processors for a capture node, not 32 | Switched | Capture -4% | None | No: two syncs would occupy both |
 | Bulk batches 8 or 12 ms apart | Switched | None | | No |
 | No wakeup of the log's lane while its spacing timer runs | Switched | None | | No |
@@ -52,6 +52,21 @@ cost, but only batches reach it, and a session's messages are too far apart to f
 | A connection joins its visit at its first authentication attempt | Paired, `field.yaml` | None | Logins +0.8 ms | No |
 
 The JSON decoder alone takes 3.5 µs for an open request in a loop, against 7.6.
+
+On 8 vCPUs the number of processors has little room. On an idle 32-core guest, at scale 0.25 with a ramp of 12 s and 25 s measured,
+three alternating runs had no violation. Both columns have the other kept changes.
+
+| | eea38d1, which doubles and halves | Single steps |
+|---|---|---|
+| Seconds that the VM waited for its host's processors | 50, 5, 2 | 2, 3, 2 |
+| Proxies, CPU s | 136, 131, 127 | 125, 118, 117 |
+| Cheap hosts | 59, 54, 54 | 57, 53, 52 |
+| Capture nodes | 52, 38, 38 | 40, 36, 36 |
+| Agents | 22, 19, 18 | 21, 18, 20 |
+| Added delay at p50, ms | 6.4, 3.6, 3.4 | 4.0, 3.6, 3.7 |
+| Added delay at p99, ms | 47.0, 9.2, 8.1 | 11.5, 8.9, 8.3 |
+
+Both goals are missed: the four roles still take 9 cores, where the goal was under 5, and the delay at p99 is above 5 ms.
 
 ## Wrong guesses
 

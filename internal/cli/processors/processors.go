@@ -5,6 +5,7 @@ package processors
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime"
 	"runtime/metrics"
@@ -18,15 +19,15 @@ import (
 
 const (
 	sampleInterval = 20 * time.Millisecond
-	// The count doubles after one sample above saturatedShare of its processors,
-	// or with backlogLimit runnable goroutines for each. The latter detects a
-	// process that has to share its CPUs.
-	saturatedShare = 0.8
+	// The count rises after one sample above saturatedShare of its processors, and
+	// doubles after two. It also doubles with backlogLimit runnable goroutines for
+	// each processor, which detects a process that has to share its CPUs.
+	saturatedShare = 0.9
 	backlogLimit   = 8
-	// It halves after windowSize samples that would have used at most
-	// moderateShare of the remaining processors on average.
-	moderateShare = 0.55
-	windowSize    = 10
+	// After windowSize samples, it falls to the lowest count n whose mean load leaves
+	// spareFactor × √n processors idle. That keeps the wait for one about constant.
+	spareFactor = 0.45
+	windowSize  = 8
 )
 
 // sample describes one sampleInterval.
@@ -36,7 +37,8 @@ type sample struct {
 }
 
 type controller struct {
-	count int
+	count        int
+	wasSaturated bool
 	// The sum and number of the samples in the current window.
 	usedCoreSum float64
 	sampleCount int
@@ -67,16 +69,25 @@ func AdaptCount(ctx context.Context) {
 
 func (c *controller) addSample(s sample, countLimit int) {
 	c.usedCoreSum, c.sampleCount = c.usedCoreSum+s.usedCores, c.sampleCount+1
-	switch halfCount := (c.count + 1) / 2; {
-	case s.usedCores > saturatedShare*float64(c.count) || s.runnableCount >= backlogLimit*c.count:
+	isSaturated := s.usedCores > saturatedShare*float64(c.count)
+	switch {
+	case isSaturated && c.wasSaturated || s.runnableCount >= backlogLimit*c.count:
 		*c = controller{count: 2 * c.count}
-	case c.sampleCount < windowSize:
-	case c.usedCoreSum/windowSize <= moderateShare*float64(halfCount):
-		*c = controller{count: halfCount}
-	default:
-		*c = controller{count: c.count}
+	case isSaturated:
+		*c = controller{count: c.count + 1}
+	case c.sampleCount >= windowSize:
+		*c = controller{count: min(c.count, computeCount(c.usedCoreSum/windowSize))}
 	}
-	c.count = min(c.count, countLimit)
+	c.count, c.wasSaturated = min(c.count, countLimit), isSaturated
+}
+
+// computeCount returns the number of processors for a load of usedCores.
+func computeCount(usedCores float64) int {
+	count := 1.0
+	for count-spareFactor*math.Sqrt(count) < usedCores {
+		count++
+	}
+	return int(count)
 }
 
 // limitToAffinity replaces the runtime's own updates, which end when GOMAXPROCS is set.

@@ -15,6 +15,9 @@ func TestCountFollowsLoad(t *testing.T) {
 		{"short pause", sample{}, windowSize - 1, 6, 2},
 		{"shared CPUs", sample{usedCores: 0.2, runnableCount: 100}, 2, 6, 6},
 		{"lower affinity", sample{usedCores: 3}, 1, 3, 3},
+		{"one saturated sample", sample{usedCores: 3}, 1, 32, 4},
+		{"two saturated samples", sample{usedCores: 4}, 1, 32, 8},
+		{"moderate load", sample{usedCores: 1.8}, windowSize, 32, 3},
 	} {
 		for range phase.sampleCount {
 			c.addSample(phase.load, phase.countLimit)
