@@ -99,6 +99,7 @@ func (vk *visitKeeper) applyLogEntries() {
 			d.phase = logReading
 			vk.options.Visit.ReadLog(d.version, status.Version)
 		}
+	case status.LacksQuorum && status.RemainingSize == 0: // After a move, the owners have yet to report their space.
 	case !d.quota.isSent && vk.primary != nil && vk.primary.isEmulator():
 		d.quota = quotaState{isSent: true, size: status.RemainingSize}
 		vk.dispatchStateInput(protocol.NewQuota(status.RemainingSize))

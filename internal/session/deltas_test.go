@@ -325,6 +325,16 @@ func TestQuotaFallsWithTheWritesOfOtherVisits(t *testing.T) {
 	h.expectEffects()
 }
 
+func TestMovedSessionKeepsItsQuotaUntilTheOwnersAnswer(t *testing.T) {
+	h := newHarness(t, Options{Retention: true})
+	h.machine.options.HasDeltas, h.visitStatus.RemainingSize = true, 1<<20
+	h.expectEffects("send 0 quota")
+	h.visitStatus.LacksQuorum, h.visitStatus.RemainingSize = true, 0
+	h.expectEffects()
+	h.visitStatus.LacksQuorum = false
+	h.expectEffects("send 0 quota")
+}
+
 func TestWriteOfAThirdPartyIsConfirmedOnlyAfterItsPin(t *testing.T) {
 	h := newHarness(t, Options{Retention: true})
 	h.isExternal, h.isPinPending, h.visitStatus.RemainingSize = true, true, 1000
