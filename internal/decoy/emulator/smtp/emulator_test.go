@@ -82,8 +82,8 @@ func TestSwaksLogsInAndRelaysInsideTLS(t *testing.T) {
 						t.Errorf("login event is %+v, expected %+v", login, expected)
 					}
 				}
-				if names = slices.Compact(names); !slices.Equal(names, []string{"secret", "login"}) {
-					t.Errorf("events are %q, expected the TLS secrets and then the login", names)
+				if names = slices.Compact(names); !slices.Equal(names, []string{"client", "secret", "login"}) {
+					t.Errorf("events are %q, expected the TLS client, its secrets and then the login", names)
 				}
 			})
 		}
