@@ -37,6 +37,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [access-1](bugs/access-1.md) | erased controllers accept a revoked operator until a node polls |  |
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
 | [archives-1](bugs/archives-1.md) | a snapshot interrupts system calls |  |
+| [failover-times-1](bugs/failover-times-1.md) | a pause of a full host changes file times |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
 | [journal-8](bugs/journal-8.md) | a hung server is not detected |  |
@@ -48,7 +49,10 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [journal-63](bugs/journal-63.md) | `stat` shows a replay's change and birth times |  |
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
 | [overload-1](bugs/overload-1.md) | an admitted upload hangs on an overloaded machine |  |
+| [reservation-1](bugs/reservation-1.md) | a login waits 10 s for a connection of a killed proxy |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
+| [reunion-2](bugs/reunion-2.md) | a short fault during a joint replay closes healthy connections |  |
+| [slot-start-1](bugs/slot-start-1.md) | handoffs time out while the kernel's network lock is contended |  |
 | [spec-19](bugs/spec-19.md) | the overlay cannot rename a directory of the image |  |
 
 ## No promise broken, or no fix possible
