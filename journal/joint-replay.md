@@ -25,9 +25,11 @@ A handoff that only reunites a visit is also a joint replay. If that fails, all 
 
 **Found by reading.** A participant first left as soon as a third had canceled, while the leader could still commit on an earlier view. Only the leader ends a replay now.
 
-**Limits.** A participant's working directory is verified only by its replies. An upload takes those two rounds for each delta, which was not measured.
+**Found by an independent tester** (a model). A pause or kill of the slot's host closed up to 8 of 32 healthy connections, because a lost target counted as a divergence. It now only repeats the replay.
+
+**Limits.** A participant's working directory is verified only by its replies. An upload takes those two rounds for each delta: with one of 8 MiB, one run of the trigger took 0.38 s on a saturated machine.
 A lost proxy's session stays listed, and costs the leader 5 s. If it is lost during the replay, the other connections stay behind too.
 
 **Tests.** `TestOverlappingWritersMoveToOneSlot` failed before the change with a closed connection. `TestJointReplayModel` was written after the mechanism. It runs two to five machines with
-random delays, without a fault and with each of five, and passed 3,000 seeds of each case. It fails if the joint replay, the first or third wait, or the leader's wait before its commit is removed.
+random delays, without a fault and with each of six, and passed 3,000 seeds of each case. It fails if the joint replay, the first or third wait, or the leader's wait before its commit is removed.
 The last of those mutants survived until the model's trigger wrote a file.

@@ -102,8 +102,9 @@ func (cv *conversation) isHandoffDeclined() bool {
 // beginJointRole precedes the opening of l, a target.
 func (cv *conversation) beginJointRole(l *leg, role jointRole, replayID string) {
 	cv.visit.joint = jointState{
-		role: role, legID: cv.nextLegID, replayID: replayID, hasFailed: cv.visit.joint.hasFailed, releaseDeadline: cv.visit.joint.releaseDeadline,
-		cursor: jointCursor{needsCheck: role == jointLeader}, changeTime: cv.now, // The leader's first check records the slot's baseline.
+		role: role, legID: cv.nextLegID, replayID: replayID, hasFailed: cv.visit.joint.hasFailed, lossCount: cv.visit.joint.lossCount,
+		releaseDeadline: cv.visit.joint.releaseDeadline,
+		cursor:          jointCursor{needsCheck: role == jointLeader}, changeTime: cv.now, // The leader's first check records the slot's baseline.
 	}
 	l.lease, l.allowsParallelReplay = leaseClaimed, false
 }
@@ -121,6 +122,7 @@ func (cv *conversation) dropFollower(l *leg, details event.Divergence, reply []p
 	details.Decoy = l.decoy
 	cv.effects.Record(details)
 	if cv.getJointRole(l) != jointNone { // Another connection may be the cause.
+		cv.visit.joint.hasDiverged = true
 		cv.releaseFollower(l)
 		return
 	}

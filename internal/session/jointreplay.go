@@ -17,6 +17,9 @@ import (
 // jointReplayTimeout is how long the leader waits without progress before it is handed off alone.
 const jointReplayTimeout = 5 * time.Second
 
+// After these numbers of targets that were lost without a divergence, a participant leaves, and a leader goes alone.
+const participantLossLimit, leaderLossLimit = 3, 6
+
 // slotReleaseTimeout is how long the participants of an ended replay may take to leave the last free slot.
 const slotReleaseTimeout = time.Second
 
@@ -73,6 +76,9 @@ type jointState struct {
 	replayID string
 	// hasFailed is set once a replay that the session has led has diverged or timed out.
 	hasFailed bool
+	// hasDiverged is set if a divergence has ended the target. lossCount counts the targets that have failed otherwise.
+	hasDiverged bool
+	lossCount   int
 	// hasMoved is set if another proxy may have sent the target inputs, or reports, beyond this state.
 	hasMoved bool
 	cursor   jointCursor
@@ -155,6 +161,11 @@ func (jr *jointReplayer) leadJointReplay(target *leg) {
 	case status.ID == j.replayID && status.IsCanceled:
 		jr.visit.reunion.hasFailed = true
 		jr.endJointRole()
+	case j.replayID != "" && !j.hasDiverged && (target == nil || target.isSuspect() && jr.isJointReplayStalled(target, jointReplayTimeout)):
+		j.lossCount++
+		j.hasFailed = j.lossCount >= leaderLossLimit && !jr.isHandoffOptional()
+		jr.visit.reunion.hasFailed = true
+		jr.endJointRole()
 	case target != nil && status.ID == j.replayID && j.replayID != "" && !status.Peers.HasJoined && jr.isJointReplayStalled(target, jointReplayTimeout):
 		jr.options.Visit.RemoveAbsentPeers(j.replayID)
 		jr.visit.reunion.hasFailed = true
@@ -178,7 +189,9 @@ func (jr *jointReplayer) followJointReplay(target *leg) {
 	case status.ID != j.replayID || jr.HoldsToken() && jr.hasConfirmedToken(): // The leader may commit before it sees IsCanceled.
 		jr.endJointRole()
 	case target == nil:
-		jr.options.Visit.LeaveJointReplay()
+		if j.lossCount++; j.hasDiverged || j.lossCount >= participantLossLimit {
+			jr.options.Visit.LeaveJointReplay()
+		}
 		jr.endJointRole()
 	case jr.isJointReplayStalled(target, 2*jointReplayTimeout): // The leader's proxy may be lost.
 		jr.endJointRole()

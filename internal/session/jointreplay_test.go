@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -31,6 +32,7 @@ func TestJointReplayModel(t *testing.T) {
 		"disconnect":         {inject: func(c *modelConnection) { c.runStep(func() { c.machine.HandleDisconnect(c.world.now, "reset") }) }, sparesOthers: true},
 		"move":               {inject: func(c *modelConnection) { c.runStep(c.machine.HandleMove) }, sparesOthers: true},
 		"lost proxy":         {inject: (*modelConnection).loseProxy},
+		"lost slot":          {inject: func(c *modelConnection) { c.world.destroyCandidate() }, sparesOthers: true},
 		"proxy lost earlier": {inject: (*modelConnection).loseProxy, sparesOthers: true, precedesTrigger: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -43,6 +45,21 @@ func TestJointReplayModel(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// destroyCandidate ends the legs in the slot of the joint replay, unless its leader may have committed.
+func (w *jointModel) destroyCandidate() {
+	replay := w.state.JointReplay
+	if peers, _ := replay.SummarizePeers(replay.Slot.SessionID); replay.GetID() == "" || peers.IsSynchronized {
+		return
+	}
+	for _, c := range w.connections {
+		for id, l := range c.legs {
+			if l.slot == replay.Slot {
+				w.transmitMessage(&l.outputs, func() { c.runStep(func() { c.machine.HandleLegClosed(w.now, id, errors.New("lost host")) }) })
+			}
+		}
 	}
 }
 

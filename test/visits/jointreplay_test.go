@@ -3,11 +3,13 @@ package visits
 import (
 	"testing"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
 )
 
 func TestOverlappingWritersMoveToOneSlot(t *testing.T) {
 	t.Parallel()
+	testenv.RequireRoot(t) // for a second user id
 	c := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}})
 	v := c.newVisitor(t, "ssh")
 	v.drainFullMachine()
@@ -33,6 +35,13 @@ func TestOverlappingWritersMoveToOneSlot(t *testing.T) {
 	irreproducible.exchangeText("tty; echo 2 >> /tmp/f\r", "~# ")
 	escalating.expectLine("echo 3 >> /tmp/f; wc -l < /tmp/f", "3")
 
+	accounts := v.withSource(4)
+	root := accounts.openClient()
+	root.expectLine("echo 1 > /tmp/f; echo written", "written")
+	admin := accounts.withLogin("admin", v.Password).openClient()
+	admin.expectLine("date > /tmp/d; echo 1 > ~/f; cd /tmp; echo written", "written")
+	date := root.runLine("cat /tmp/d")
+
 	v.RunCLI(t, "drain", "full-1", "--undo")
 	v.waitForFreeSlot()
 
@@ -44,6 +53,11 @@ func TestOverlappingWritersMoveToOneSlot(t *testing.T) {
 
 	right.exchangeText(trigger+"\r", triggerReply+"\r\n")
 	left.exchangeText("echo last >> /tmp/f; cat /tmp/f\r", "left\r\nright\r\nlast\r\n")
+
+	t.Log("another connection's account and time of writing are kept")
+	root.expectLine(trigger, triggerReply)
+	admin.expectLine("echo 2 >> ~/f; echo $(cat ~/f)", "1 2")
+	admin.expectLine("cat d", date)
 
 	t.Log("a connection that diverges prevents no handoff, and its writes are kept")
 	escalating.expectLine(trigger, triggerReply)

@@ -70,6 +70,12 @@ func (g *guest) takeDeltas(request *control.TakeDeltas, descriptors []int) error
 				err = g.applyOperation(operations[index], request.Host, checker)
 			}
 		}
+		for _, o := range operations {
+			if request.IsExpected && o.Kind == statedelta.AddAccount && checker.HasBaseline() { // by another session's login
+				account, _ := control.FindAccount(readUntrusted("/etc/passwd"), o.User)
+				checker.AcceptPaths(append(listAccountFiles(), account.Home, path.Dir(account.Home))...)
+			}
+		}
 		if err == nil && (request.IsExpected || checker.HasBaseline()) {
 			checker.Expect(operations)
 		}
@@ -102,13 +108,15 @@ func (g *guest) applyOperation(o statedelta.Operation, host string, checker *fil
 	}
 }
 
+func listAccountFiles() []string { return []string{"/etc/passwd", "/etc/group", "/etc/shadow"} }
+
 // addAccount returns the paths that it has changed.
 func (g *guest) addAccount(name string, creationTime time.Time) (paths []string, err error) {
 	account, exists := control.FindAccount(readUntrusted("/etc/passwd"), name)
 	if exists {
 		return nil, nil
 	}
-	paths = []string{"/etc/passwd", "/etc/group", "/etc/shadow"}
+	paths = listAccountFiles()
 	if _, err := os.Lstat(account.Home); errors.Is(err, os.ErrNotExist) {
 		paths = append(paths, account.Home, path.Dir(account.Home))
 	}
