@@ -51,7 +51,6 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [overload-1](bugs/overload-1.md) | an admitted upload hangs on an overloaded machine |  |
 | [reservation-1](bugs/reservation-1.md) | a login waits 10 s for a connection of a killed proxy |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
-| [reunion-2](bugs/reunion-2.md) | a short fault during a joint replay closes healthy connections |  |
 | [slot-start-1](bugs/slot-start-1.md) | handoffs time out while the kernel's network lock is contended |  |
 | [spec-19](bugs/spec-19.md) | the overlay cannot rename a directory of the image |  |
 
@@ -441,6 +440,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [retype-3](bugs/retype-3.md) | a typed-ahead Tab prevents the handoff |  |
 | [retype-4](bugs/retype-4.md) | type-ahead on a dumb terminal made the next login hang |  |
 | [retype-5](bugs/retype-5.md) | a typed-ahead paste with a refused command made the next login hang |  |
+| [reunion-2](bugs/reunion-2.md) | a short fault during a joint replay closes healthy connections |  |
 | [reused-tuple](bugs/reused-tuple.md) | `TestGate` intermittently could not bind its port |  |
 | [revisit-1](bugs/revisit-1.md) | a refused terminal line makes the visit lose its writes | revisit-3 |
 | [revisit-2](bugs/revisit-2.md) | a copy changes a value that the attacker has read back |  |
