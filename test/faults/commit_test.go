@@ -3,7 +3,9 @@ package faults_test
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +13,7 @@ import (
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/decoy/standin/journal"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
 )
@@ -81,6 +84,26 @@ func TestNoEffectPrecedesItsCommit(t *testing.T) {
 	testenv.RequireNoError(t, c.Resume("proxy-2"))
 	runConcurrently(t, len(clients), func(index int) error { return clients[index].readReply(marked) })
 	c.checkHistories(clients...)
+}
+
+// The paused standby keeps the command withheld until the session has ended.
+func TestWithheldInputReachesItsDecoyAfterAReset(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{})
+	full, last := c.startSilentClients(1)[1], exchange{command: "NOOP last"}
+	testenv.RequireNoError(t, errors.Join(c.Pause("proxy-2"), full.sendCommand(last)))
+	testenv.WaitUntil(t, "the command is durable", func() bool { return strings.Contains(c.findSession(full).wire, last.command) })
+	testenv.RequireNoError(t, errors.Join(full.Conn.(*net.TCPConn).SetLinger(0), full.Close()))
+	testenv.WaitUntil(t, "the full machine has run the command", func() (hasRun bool) {
+		paths, err := filepath.Glob(filepath.Join(c.Directory, journalDirectoryName, journal.FilePattern))
+		for _, path := range paths {
+			err = errors.Join(err, journal.ReadFile(path, func(entry journal.Entry) {
+				hasRun = hasRun || entry.Exchange != nil && entry.Exchange.Command == last.command
+			}))
+		}
+		testenv.RequireNoError(t, err)
+		return hasRun
+	})
 }
 
 // The owner dies after its commit, so the attacker has lost a reply that it will not ask for again.

@@ -291,13 +291,17 @@ func (r *relay) isStoredLocked(version uint64) bool {
 	return version <= r.visit.storedVersion
 }
 
+// waitForRequirements outlasts the socket, after whose close an emulator may still write.
 func (r *relay) waitForRequirements(next *pendingCommit) error {
 	if next.requiredVersion > 0 {
-		if err := r.visit.member.WaitForVersion(r.socket.ctx, next.requiredVersion); err != nil {
-			return fmt.Errorf("attacker: store the visit's writes: %w", err)
+		if err := r.visit.member.WaitForVersion(r.visit.ctx, next.requiredVersion); err != nil {
+			return fmt.Errorf("visit: store the writes: %w", err)
 		}
 	}
-	return r.socket.log.WaitDurable(r.socket.ctx, next.requiredSequence)
+	if r.socket.log.WaitDurable(r.socket.ctx, next.requiredSequence) != nil {
+		r.endReplication() // The socket has closed, so the standby needs no checkpoint.
+	}
+	return nil
 }
 
 func (r *relay) submitCommitLocked(next *pendingCommit) {

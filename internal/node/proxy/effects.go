@@ -63,11 +63,12 @@ func (e *effects) CloseLeg(id session.LegID) {
 	l := e.legs[id]
 	delete(e.legs, id)
 	l.cancelOpen()
-	if l.lease != nil {
-		if e.keepsLeases.Load() {
-			_, _ = l.lease.Suspend() // It fails if the successor has the lease already.
-		}
-		l.lease.Close()
+	switch r := (*relay)(e); {
+	case l.lease == nil:
+	case len(l.withheld) > 0 && l.outbox.isEmpty() && (r.closeReason != "" || r.machine.IsClosed()):
+		go r.writeLastInputs(l.lease, l.withheld)
+	default:
+		r.closeLease(l.lease)
 	}
 }
 

@@ -135,6 +135,29 @@ func (r *relay) releaseInputsLocked(legs []committedLeg) {
 	}
 }
 
+// writeLastInputs gives a decoy the inputs that were withheld when their session ended, and closes its lease.
+func (r *relay) writeLastInputs(lease *pool.Lease, inputs []withheldInput) {
+	defer r.recoverPanic()
+	defer r.closeLease(lease)
+	if !r.waitForEndOfReplication() {
+		r.keepsLeases.Store(true)
+		return
+	}
+	defer time.AfterFunc(finalWriteTimeout, func() { lease.Close() }).Stop()
+	for _, input := range inputs {
+		if (payloadConn{lease, r.connection}).Write(input.Message) != nil {
+			return
+		}
+	}
+}
+
+func (c *connection) closeLease(lease *pool.Lease) {
+	if c.keepsLeases.Load() {
+		_, _ = lease.Suspend() // It fails if the successor has the lease already.
+	}
+	lease.Close()
+}
+
 // discardReadInputs forgets the retained inputs that the decoy has read.
 func (l *leg) discardReadInputs() {
 	if len(l.retained) > 0 {
@@ -217,10 +240,7 @@ func (r *relay) resumeLease(saved savedLeg, isNeeded bool) (*pool.Lease, error) 
 // installLegLocked replaces the placeholder of resumed. The inputs that its decoy lacks wait for this proxy's first commit.
 func (r *relay) installLegLocked(resumed resumedLeg) {
 	if r.legs[resumed.id] == nil { // The session has ended.
-		if r.keepsLeases.Load() {
-			_, _ = resumed.lease.Suspend() // It fails if another successor has the lease already.
-		}
-		resumed.lease.Close()
+		r.closeLease(resumed.lease)
 		return
 	}
 	position := resumed.position
