@@ -75,6 +75,7 @@ Shares of the proxies' CPU profile under `peak.yaml --pacing=false`, with two pr
 |---|---|---|---|
 | First | 0.1 | 12.5% | 23% |
 | Without followers, constants and paced inputs | 0.05 | 7.8% | 19% |
+| With `standby`'s cheaper transport, after the other savings in the proxy | 0.1 | 6.9% | 22% |
 
 A proxy made about 10,000 commits for 5,900 inputs. A quarter of them only acknowledged a piece of an upload, so a slow upload's ACK now waits 16 ms instead of 2.
 A state had 4 kB, of which followers were a third. Half of the rest of the cost is system calls and wakeups, which batching shares only at higher rates.

@@ -34,7 +34,7 @@ type Sessions struct {
 	// that wait for it are replayed elsewhere. It takes effect when a proxy starts.
 	FailoverTimeout time.Duration `yaml:"failover_timeout,omitempty"`
 	// DisableTakeover stops the commits from which a proxy continues a lost
-	// one's sessions. It saves about a sixth of a proxy's CPU time, and all of those
+	// one's sessions. It saves up to a fifth of a proxy's CPU time, and all of those
 	// sessions are reset instead. Set it only to measure that; see journal/busy-takeover.md.
 	DisableTakeover bool `yaml:"disable_takeover,omitempty"`
 	// AckGate takes effect when a proxy starts.
