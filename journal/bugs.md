@@ -37,7 +37,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [access-1](bugs/access-1.md) | erased controllers accept a revoked operator until a node polls |  |
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
 | [archives-1](bugs/archives-1.md) | a snapshot interrupts system calls |  |
-| [failover-times-1](bugs/failover-times-1.md) | a pause of a full host changes file times |  |
+| [failover-times-2](bugs/failover-times-2.md) | the loss of a slot changes file times |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
 | [journal-8](bugs/journal-8.md) | a hung server is not detected |  |
@@ -199,6 +199,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [erased-fences](bugs/erased-fences.md) | an erased capture node forgot its fences |  |
 | [exports-1](bugs/exports-1.md) | the loser of a handoff repeated a file that had two versions |  |
 | [exports-2](bugs/exports-2.md) | a rotated Cowrie file from `pzstd` was not read |  |
+| [failover-times-1](bugs/failover-times-1.md) | a pause of a full host changed file times |  |
 | [faultrun-1](bugs/faultrun-1.md) | a second move resets a session in another connection's slot |  |
 | [faultrun-2](bugs/faultrun-2.md) | sessions that began in a partial partition stayed open after their reset |  |
 | [faultrun-3](bugs/faultrun-3.md) | a stored `$RANDOM` of a login shell without a terminal changes |  |

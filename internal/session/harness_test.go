@@ -49,9 +49,10 @@ type harness struct {
 	lacksFreeSlot     bool
 	unresponsiveDecoy string
 	// isPinPending keeps the visit from admitting hidden writes.
-	isPinPending bool
-	channelKinds ChannelKinds
-	isExternal   bool
+	isPinPending   bool
+	channelKinds   ChannelKinds
+	isExternal     bool
+	hasChangedTime bool
 }
 
 // newHarness returns a session whose primary, leg 0, has sent its greeting.
@@ -253,6 +254,7 @@ func (h *harness) NewVerifier() Verifier { return exactVerifier{h} }
 type exactVerifier struct{ *harness }
 
 func (v exactVerifier) HasTranslation() bool { return v.hasTranslation }
+func (v exactVerifier) HasChangedTime() bool { return v.hasChangedTime }
 
 func (exactVerifier) TranslateInput(m protocol.Message) protocol.Message  { return m }
 func (exactVerifier) TranslateOutput(m protocol.Message) protocol.Message { return m }

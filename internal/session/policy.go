@@ -108,6 +108,7 @@ type PoolStatus interface {
 type Verifier interface {
 	Compare(exchange verify.Exchange) *verify.Divergence
 	HasTranslation() bool
+	HasChangedTime() bool
 	TranslateInput(input protocol.Message) protocol.Message
 	TranslateOutput(output protocol.Message) protocol.Message
 }

@@ -97,13 +97,15 @@ func (fd *failoverDriver) releaseReplacements() {
 
 // replaceUnresponsivePrimary fails the primary only once a replacement can be promoted in its place.
 func (fd *failoverDriver) replaceUnresponsivePrimary() {
-	if fd.failover.phase != replacementReplaying || !fd.isPrimaryUnresponsive() || fd.findVerifiedReplacement() == nil {
+	if fd.failover.phase != replacementReplaying || !fd.isPrimaryUnresponsive() {
 		return
 	}
-	if !fd.hasQuorum() {
+	replacement := fd.findVerifiedReplacement()
+	if replacement == nil || !fd.hasQuorum() {
 		return
 	}
-	if fd.mayReplaceLivePrimary() {
+	// No delta has the times of a slot's files and processes, so only the primary is sure to repeat them.
+	if fd.mayReplaceLivePrimary() && (fd.tier != protocol.Full || !replacement.verifier.HasChangedTime()) {
 		fd.failures.failLeg(fd.primary, errHostUnresponsive)
 	} else {
 		fd.failover.phase, fd.changed = replacementImpossible, true

@@ -55,6 +55,11 @@ func TestSessionWaitsForAnUnresponsiveSlotThatNoReplayReplaces(t *testing.T) {
 			h.visitStatus.LacksQuorum = false
 			h.sendReply(2, "reply")
 		}},
+		"the replay changes a time": {"stat", func(h *harness) {
+			startReplay(h, 2)
+			h.hasChangedTime, h.visitStatus.LacksQuorum = true, false
+			h.sendReply(2, "reply")
+		}},
 		"host answers during the replay": {"id", func(h *harness) {
 			startReplay(h, 2)
 			h.unresponsiveDecoy, h.visitStatus.LacksQuorum = "", false

@@ -17,6 +17,8 @@ type comparison struct {
 	selected ruleSet
 	// layout describes the value that is being compared.
 	layout layoutChange
+	// hasDifferentTime is set once the two values of a clock field have differed.
+	hasDifferentTime bool
 }
 
 func (c *comparison) compareReplies(expected, actual []protocol.Message) *Divergence {

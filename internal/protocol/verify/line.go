@@ -122,6 +122,7 @@ func (c *comparison) checkField(valueType *fieldType, expected, actual []byte) e
 	}
 	switch {
 	case valueType.Check == checkClock:
+		c.hasDifferentTime = true
 		c.mapStoredTime(valueType, expected, actual)
 		return valueType.checkClocks(string(expected), string(actual), c.lags)
 	case valueType.isIdentifier() && !c.selected.isTransient(valueType):

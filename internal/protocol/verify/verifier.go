@@ -44,7 +44,12 @@ type Verifier struct {
 	uploads     map[uint32]upload
 	// uploadDivergence is set once an upload names an identifier that differs on the decoy.
 	uploadDivergence *Divergence
+	hasChangedTime   bool
 }
+
+// HasChangedTime reports whether a matching reply has had another time than the attacker saw. Unlike
+// an identifier, a time is not translated, so reading a file's or a process's again would show the change.
+func (v *Verifier) HasChangedTime() bool { return v.hasChangedTime }
 
 // Compare returns nil if the replies of exchange match. Only then does it add
 // their identifiers to the map.
@@ -62,6 +67,7 @@ func (v *Verifier) Compare(exchange Exchange) *Divergence {
 		v.identifiers.rollBack(0)
 		return divergence
 	}
+	v.hasChangedTime = v.hasChangedTime || current.hasDifferentTime
 	for _, pair := range v.identifiers.commit() {
 		v.addCarriers(pair, exchange.Command)
 	}
