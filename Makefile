@@ -22,7 +22,7 @@ COMPILE_TESTS := go list -trimpath -test -export
 UNIT_TEST := $(GO_TEST) -p $(TEST_JOBS) -parallel $(TEST_JOBS)
 # Tests with labs wait in testenv.ReserveCores, which can admit the longest first only if all are waiting.
 LAB_TEST := $(GO_TEST) $(shell test $(CORE_COUNT) -ge 16 && echo -p 16 -parallel 256 || echo -p 2 -parallel $(CORE_COUNT))
-# The outcomes of these tests depend on the shipped hold timeout and vote deadline.
+# The outcomes of these tests depend on the shipped timeouts and vote deadline.
 TIMING_TESTS := WithShippedSettings|TestFullMachineFaults|TestFileTimesSurviveALateReplay|TestConsoleAgreesWithWhatAttackersSaw|TheirProxyAndSlotAreCutOffTogether
 TIMING_JOBS := $(shell expr 1 + $(CORE_COUNT) / 16)
 # The simulator would take every core from the labs.
@@ -88,7 +88,7 @@ test-lab: test-requirements
 
 # Waits for all other goals, so that the machine is otherwise idle.
 test-timing: test-requirements | $(patsubst test,test-simulator test-unit test-lab,$(filter-out test-timing,$(MAKECMDGOALS)))
-	$(GO_TEST) -p $(TIMING_JOBS) -parallel $(TIMING_JOBS) -tags embedguest -run '$(TIMING_TESTS)' ./test/checker ./test/e2e
+	$(GO_TEST) -p $(TIMING_JOBS) -parallel $(TIMING_JOBS) -tags embedguest -run '$(TIMING_TESTS)' ./test/checker ./test/e2e ./test/faults
 
 # Needs the repository's history.
 $(RELEASE_BINARY):

@@ -30,7 +30,7 @@ func TestLargeCheckpointsDoNotStopTheOthers(t *testing.T) {
 		_, err := large.readLine(replyTimeout)
 		testenv.RequireNoError(t, err)
 	}
-	// A new backup gets all sessions at once.
+	// A new standby gets all sessions at once.
 	testenv.RequireNoError(t, c.Kill("proxy-2"))
 	c.waitForCheckpoints(0)
 	testenv.RequireNoError(t, c.Restart("proxy-2"))

@@ -31,6 +31,31 @@ func TestPausedProxyIsTakenOverBeforeItsEviction(t *testing.T) {
 	testenv.RequireNoError(t, c.Resume("proxy-1"))
 	testenv.WaitUntil(t, "the former owner has no session", func() bool { return c.readProxyGauge("proxy-1", "sessions_active") == 0 })
 	c.requireNoDisconnect(stopLoad, clients)
+	runConcurrently(t, len(clients), func(index int) error { return clients[index].Close() })
+	c.waitForEmptyDecoys()
+	testenv.WaitUntil(t, "the log has closed all sessions", func() bool { return c.countEndedSessions() == len(clients) })
+}
+
+// Without a takeover or a failover, the replies would wait 30 s for the eviction or the grace period.
+func TestPausedProxyAndFullHostAreReplacedWithShippedSettings(t *testing.T) {
+	t.Parallel()
+	const stallLimit = 3 * time.Second
+	c := startCluster(t, "smtp", lab.Options{})
+	clients := c.startSilentClients(2)
+	fullHost := c.findHost(c.findSession(clients[3]).getOwner().Decoy)
+	stopLoad := keepBusy(t, clients[1:3], 10*time.Millisecond)
+	for _, name := range []string{"proxy-1", fullHost.Name} {
+		testenv.RequireNoError(t, c.Pause(name))
+		startTime := time.Now()
+		requireReplies(t, []*client{clients[0], clients[3]})
+		stall := time.Since(startTime)
+		t.Logf("the pause of %s stalled its sessions for %s", name, stall)
+		if stall > stallLimit {
+			t.Errorf("expected a stall of at most %s", stallLimit)
+		}
+		testenv.RequireNoError(t, c.Resume(name))
+	}
+	c.requireNoDisconnect(stopLoad, clients)
 }
 
 func TestTakeoverNeedsOnlyTwoCaptureMachines(t *testing.T) {
@@ -93,4 +118,6 @@ func TestReleasedStandbyResumesNoSession(t *testing.T) {
 	if count := c.readProxyGauge("proxy-2", "sessions_adopted_total"); count > 0 {
 		t.Errorf("the released standby has adopted %d sessions", count)
 	}
+	c.checkHistories(clients...)
+	testenv.WaitUntil(t, "the log has closed all sessions", func() bool { return c.countEndedSessions() == len(clients) })
 }

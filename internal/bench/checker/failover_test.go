@@ -149,3 +149,26 @@ func TestRecordsOfAFencedProxyAreVoid(t *testing.T) {
 		{name: "the stale record is kept", edit: takeOver(30), expectedCause: "logged bytes differ", expectedViolationCount: 1, expectedRate: 1},
 	})
 }
+
+func TestVoidRecordCountsAsACopyOnlyOfItsRepetition(t *testing.T) {
+	// The first proxy has synced the escalate step in time, and a second one appends it again after the reply.
+	repeatLate := func(editOriginal func(*history.WireRecord)) func(*fixture) {
+		return func(f *fixture) {
+			f.editStreams(func(old *history.LogStream) {
+				repeated := &history.LogStream{
+					Machine: old.Machine, WriterEpoch: 1, FirstSequence: 28,
+					Wire: slices.Clone(old.Wire[triggerIndex:]), Owners: slices.Clone(old.Owners[2:]), ReplyEnds: old.ReplyEnds[3:],
+				}
+				repeated.Wire[0].SyncTime += time.Second
+				f.captureHost.Streams = append(f.captureHost.Streams, repeated)
+				editOriginal(&old.Wire[triggerIndex])
+			})
+		}
+	}
+	const cause = "a reply preceded the second sync"
+	runVerdictTests(t, []verdictTest{
+		{name: "an equal record", edit: repeatLate(func(*history.WireRecord) {}), expectedRate: 1},
+		{name: "other bytes", edit: repeatLate(func(r *history.WireRecord) { r.Checksum++ }), expectedCause: cause, expectedViolationCount: 1, expectedRate: 1},
+		{name: "another append", edit: repeatLate(func(r *history.WireRecord) { r.AppendTime++ }), expectedCause: cause, expectedViolationCount: 1, expectedRate: 1},
+	})
+}

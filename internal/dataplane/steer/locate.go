@@ -113,7 +113,7 @@ func (s *flowSwitch) findOwnerMarks(ctx context.Context, flows []Flow) (marks ma
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	epochs := map[Flow]uint32{}
-	// A backup may be about to claim a flow of a fenced proxy.
+	// A standby may be about to claim a flow of a fenced proxy.
 	marks, isComplete = map[Flow]uint32{}, len(installed.fencedProxies) == 0
 	for _, proxy := range installed.table.Proxies {
 		if installed.health[proxy.Name] == flowtable.Dead {

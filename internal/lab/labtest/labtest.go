@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -42,10 +43,13 @@ func Start(t testing.TB, options lab.Options) *Lab {
 	if options.Binary == "" {
 		options.Binary = Build(t)
 	}
-	// A saturated machine stalls a process for longer than the shipped timeouts.
-	options.Sessions.FailoverTimeout = cmp.Or(options.Sessions.FailoverTimeout, 2*time.Second)
-	options.Sessions.StandbyTimeout = cmp.Or(options.Sessions.StandbyTimeout, time.Second)
-	options.Sessions.TakeoverTimeout = cmp.Or(options.Sessions.TakeoverTimeout, 2*time.Second)
+	// A saturated machine stalls a process for longer than the shipped timeouts. A test
+	// with this suffix runs in test-timing, where the machine is otherwise idle.
+	if !strings.Contains(t.Name(), "WithShippedSettings") {
+		options.Sessions.FailoverTimeout = cmp.Or(options.Sessions.FailoverTimeout, 2*time.Second)
+		options.Sessions.StandbyTimeout = cmp.Or(options.Sessions.StandbyTimeout, time.Second)
+		options.Sessions.TakeoverTimeout = cmp.Or(options.Sessions.TakeoverTimeout, 2*time.Second)
+	}
 	running, err := startWithSharedPersona(t, options)
 	if err != nil {
 		KeepLogs(t, options.Directory)

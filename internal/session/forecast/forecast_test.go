@@ -149,3 +149,14 @@ func TestSomeSessionsAreReplayedAtOnce(t *testing.T) {
 		t.Fatalf("%d sessions have no allowance, expected 10", sampledCount)
 	}
 }
+
+func TestFrequentContextSurvivesUniqueCommands(t *testing.T) {
+	table := &Table{}
+	runBenign(table, 2000, testThink, "id", "uname")
+	for index := range 10 * bucketCount * bucketSize {
+		runBenign(table, 1, testThink, fmt.Sprint(index))
+		if allowance := getAllowances(table, "id", "uname")[0]; allowance != (Allowance{maximumDebt, NoTimeout}) {
+			t.Fatalf("after unique command %d, the allowance is %+v, expected that of a context without triggers", index, allowance)
+		}
+	}
+}
