@@ -205,5 +205,44 @@ It also read the helpers of the lab tests, the checker and the stages of CI. Ver
 | `test/compatibility` | Has files of 8d213c5 | Closes that gap, except for a bucket's objects and the contents of its visits, which have expired |
 | `TestHostAttemptsAreReported` | Requires that a spoofed query is blocked | Fails without the header rules. `doctor` still cannot see their absence |
 | `TestGenericVisitEscalatesAfterAShortage` | New | Closes the gap of protocols-4 |
-| `TestSlotAttemptsAreShownWithTheirSession`, `TestSlotReachesNoOtherSlotEvenByForwarding`, `TestNoPacketLeavesAMachineOrASlot`, `TestGuests/operator's_guest` | A connection to a node's address must get the sinkhole's status 200 and its event, not a refusal or a timeout | Awaits a second reader |
-| The stream cases and `FuzzServices` of `containment/sinkhole` | Moved to `decoy/fakeserver`, with more cases. The fuzzer also compares the output | Awaits a second reader |
+| `TestSlotAttemptsAreShownWithTheirSession`, `TestSlotReachesNoOtherSlotEvenByForwarding`, `TestNoPacketLeavesAMachineOrASlot`, `TestGuests/operator's_guest` | A connection to a node's address must get the sinkhole's status 200 and its event, not a refusal or a timeout | As strict, by a second reader (a model): no node answers plain HTTP with that status, and the observers still require no arrival |
+| The stream cases and `FuzzServices` of `containment/sinkhole` | Moved to `decoy/fakeserver`, with more cases. The fuzzer also compares the output | As strict, by a second reader (a model) |
+
+## Changes from f6d11a0 to 00eca260
+
+A model that wrote none of them read the differences. The restored checks were run, and had no further reader.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Every lab of `labtest.Start` | `standby_timeout` is 1 s, and `takeover_timeout` and `failover_timeout` 2 s, not 150, 400 and 300 ms | **Looser on purpose**: fewer false suspicions are exercised. The serial stage had the shipped values only in `decoybench` runs, which excuse a failed node's sessions. **Restored** by `TestPausedProxyAndFullHostAreReplacedWithShippedSettings`. `TestFlappingProxiesLoseNoSession` and the test of unresponsive hosts set the shipped values too |
+| `TestKilledProxyLosesOnlyBusySessions` | `TestKilledProxyLosesNoneOf2000Sessions` | Stricter: no reset, and no think time |
+| Three known issues of paused nodes | Tests that require a reply | Stricter |
+| `TestOutdatedCheckpointIsNotResumed`, `TestFormerBackupResumesNoSession` | `TestReleasedStandbyResumesNoSession`, `TestNoEffectPrecedesItsCommit` | Had lost the comparison with the log and the close of each session in it. **Restored** |
+| `TestFencedOwnerReleasesItsDecoysAndClosesItsLog` | Deleted with the capture nodes' fences | Nothing required a former owner to release its decoys. **Restored** in `TestPausedProxyIsTakenOverBeforeItsEviction` |
+| Six tests of `capture/integration/fence_test.go`, `TestLastPositionsAreRefusedIfTheirScanFindsDamage`, `TestTakeoverClaimNeedsTheFence`, `TestProgressOfAReplayOutdatesTheCheckpoint` | Deleted with their mechanisms | One owner is now required by the model of `cluster/commit` and `TestPartitionedOwnerGetsNoConfirmationAndLearnsOfItsLoss`. Fences survived a power loss; votes do not, and `TestArbitersThatHaveLostTheirVotesConfirmNoFormerOwner` has that case |
+| `TestCloseWaitsForTheLogUntilItsTimeout`, two tests of a stopping proxy | A close waits for the standby; a stopping proxy gives its sessions away | As strict for the new behavior: no closed session is resumed, and a FIN stays unacknowledged until then |
+| `TestInterruptedMigrationLeavesOneOwner` | The successor refuses, is killed, and is slow, with 10 ms between exchanges, not 300 | Stricter on load and the kill. **Narrower**: no lab loses the reply to a claim. `TestOwnerDropsATransferredSessionOnlyOnceItsFlowIsRouted` is a unit test |
+| `TestLargeCheckpointsDoNotStopTheOthers` | No lowered limit of a message | **Narrower**: that limit is gone, and no test reaches the new ones of 256 MiB and 1 GiB |
+| `TestReturningProxyIsFenced`, `TestReadingClientsAreResetAfterRecovery` | Takeover is off; the standby restarts too | As strict: both keep their case without a successor. The tests of `standby_test.go` have the other |
+| `TestPartialPartitionLeavesOneOwner`, `TestLateReportOfALossSparesReturnedSessions`, `TestMoveOutlastsAnOutageOfTheOnlySwitch` | Other events and failpoints order the steps | As strict. The first also requires replies during the cut |
+| `keepBusy` | Sends a mail after 50 resets | As strict: Postfix would disconnect otherwise |
+| Simulator: failover, competitors, votes | A primary may be replaced once its host has been silent for 300 ms | **Looser on purpose**, for that state alone. Hidden state or a shared slot still forbids it, and the mutant that replaces a slow primary remains |
+| Simulator: a tenth of the schedules are surveys; closes of channels are not compared in order | New clients, two mutants, and other sequences from the same seeds | Stricter overall. No earlier client sent such a close, and the decoy checks that it follows its command |
+| Checker: a void record | Counts as a copy of its repetition | **Looser on purpose**, and sound: size, checksum and time of appending must be equal. It had no test. **Added** `TestVoidRecordCountsAsACopyOnlyOfItsRepetition` |
+| Four tests of benign prefixes | Six tests of contexts and budgets | `TestFrequentPrefixSurvivesUniqueCommands` had no successor. **Restored** as `TestFrequentContextSurvivesUniqueCommands`. The limit on a prefix's length is gone; `maximumDebt` bounds the effect |
+| Tests of admission and of slow opens | Moved to `proxy/pressure` | The same four properties, and two more |
+| `TestReplayRunsOnOneCPUUntilItsClaim` | `TestReplayCanUseEveryCPU` | Follows the new behavior |
+| Two tests of unlogged tables | `TestSnapshotHasUnloggedRowsAfterAChangeOfTheConfiguration` | Stricter |
+| `takeSnapshot` | Tries a torn snapshot three times | As strict: a host does the same, and a new test requires the detection |
+| `TestEvictedVisitIsRefused`, `TestDatabaseThatARebootWouldEmptyIsNotRestored`, the known issues of times, blocked writes and `tty` | Other triggers, since the former ones are fixed | As strict; each former trigger has a test that requires the right result |
+| `TestConfirmedChangeSurvivesAPowerLossOfTheOnlyOwner`, `TestModel` in `visit` | Also three owners; losses of power | Stricter |
+| `TestRepeatablePublicKeyWorkWaitsForTheLimiter` | A restored copy answers, where a snapshot was refused | Stricter |
+| `TestSwaksLogsInAndRelaysInsideTLS`, console tests, `TestBrokenBuildsFail`, and others with renamed fields | Follow new events, pages and receivers | As strict |
+
+Changes of the measurement:
+
+| Change | Verdict |
+|---|---|
+| The injected delays of `exec` channels that a full machine replays together overlap | Each reply is still late by its whole delay, and several injections on one command still add up. But a replay of eight pays their maximum, not their sum, and live channels still wait in turn. It shortens handoffs, so comparisons with 8d213c5 must name it |
+| A replayed line's text is held with its Enter key | The delay is unchanged, and nothing reaches the decoy earlier. The proxy writes both at once, so the wakeup that it saves was the stand-in's own |
+| `key_replacement` in `field.yaml` has `chattr -R -ia` | The same steps, weights and escalations, on both builds. Without `-R` the emulator would answer, which would lower the load. The sequence in real logs has no `-R`, and is in `real.yaml` |

@@ -2,7 +2,7 @@
 
 State: fixed
 
-An independent tester (a model) gave the lead, by reading. `/tmp/kit/b` was listed as `/tmp/b`.
+An independent reader (a model) suspected it from the source. `/tmp/kit/b` was listed as `/tmp/b`.
 
 **Cause.** The decoder of the legacy protocol ignored its `D` and `E` lines.
 
