@@ -23,7 +23,7 @@ const (
 	paymentStep = 1500 * time.Microsecond
 	// pasteTimeout is how long a pasted line waits for its Enter key, which saves the slot a wakeup.
 	pasteTimeout = 10 * time.Millisecond
-	// burstTimeout is how long a running follower leaves a debt within triggerSlack. Most of a short command's cost is the slot's wakeup.
+	// burstTimeout is how long a running follower leaves a debt within triggerSlack. Most of a terminal line's cost is the slot's wakeup.
 	burstTimeout = 60 * time.Millisecond
 	// slowReplyTime is added to the idle timeout of a session that waits for a reply.
 	slowReplyTime = 100 * time.Millisecond
@@ -59,6 +59,8 @@ type debtState struct {
 	pasteTime time.Duration
 	// isParallel is set if the last command was independent, and hasTrigger once the forecast has been told of one.
 	isParallel, hasTrigger bool
+	// isTerminalLine is set if the last command was one.
+	isTerminalLine bool
 }
 
 func (d *debtState) newStep(isAnswered bool) forecast.Step {
@@ -77,7 +79,7 @@ func (d *debtState) observeInput(input protocol.Message, isAnswered, isRequest b
 	if !isTimed(input) || isKeystroke(input) {
 		return
 	}
-	d.pasteTime = 0
+	d.pasteTime, d.isTerminalLine = 0, input.Has(protocol.Interactive)
 	step := d.newStep(isAnswered)
 	step.IsCommand = input.Has(protocol.Submit) && !input.Has(protocol.Continue) && !isRequest
 	if d.allowance = d.forecast.ObserveInput(input, step); d.phase == debtIdle {
@@ -137,7 +139,7 @@ func (d *debtState) advanceDue(activityTime time.Duration, isAnswered bool) {
 		if d.pasteTime > 0 {
 			idleTime = d.pasteTime + pasteTimeout
 		}
-		if d.due > 0 && d.total-d.due <= triggerSlack && allowance > 0 {
+		if d.isTerminalLine && d.due > 0 && d.total-d.due <= triggerSlack && allowance > 0 {
 			idleTime = max(idleTime, d.replyTime+burstTimeout)
 		}
 		if !isAnswered {

@@ -43,14 +43,17 @@ func TestReplayStartsWhenTheSessionStaysAfterItsLastCommand(t *testing.T) {
 	h.expectEffects("claim 1", "send 1 survey")
 }
 
-func TestShortCommandsAreReplayedInBursts(t *testing.T) {
+func TestTerminalLinesAreReplayedInBursts(t *testing.T) {
 	h := newDeferringHarness(t)
 	h.runExchange("last", "a")
 	h.advanceClock(testIdleTimeout)
 	h.openLeg(1)
 	h.sendReply(1, "a")
 	h.expectEffects("open 1 full", "send 1 last")
-	h.runExchange("last", "b")
+	h.sendInput("last", protocol.Interactive|protocol.Submit)
+	h.expectEffects("send 0 last")
+	h.sendReply(0, "b")
+	h.expectEffects("deliver b")
 	h.advanceClock(burstTimeout - 1)
 	h.runExchange("last", "c")
 	h.advanceClock(testIdleTimeout)
