@@ -32,29 +32,35 @@ func TestSessionSurvivesItsProxyInEachVoteState(t *testing.T) {
 func testTakeoverPoints(t *testing.T, subject exchange, points []crashPoint) {
 	c := startWithFailpoints(t, labtest.BuildWithFailpoints(t), lab.Options{Sessions: shortGracePeriod})
 	for _, point := range points {
-		// A session whose first primary is clean has no promotion by vote. It stays open, so that the next gets another.
-		var clients []*client
-		testenv.WaitUntil(t, "a session reaches the state: "+point.state, func() bool {
-			c.RunCLI(t, "drain", "proxy-2", "--wait")
-			interrupted := c.startSession(sender, recipient)
-			clients = append(clients, interrupted)
-			c.RunCLI(t, "drain", "proxy-2", "--undo")
-			c.waitForCheckpoints(len(clients))
-			c.setCrashPoint("proxy-1", point.pattern)
-			if err := interrupted.runExchanges(subject, recipient, subject, recipient); err != nil {
-				t.Fatalf("%s: %v", point.state, err)
-			}
-			c.clearCrashPoint("proxy-1")
-			c.checkHistories(interrupted)
-			return c.readProxyGauge("proxy-2", "sessions_active") > 0
-		})
-		requireReplies(t, clients)
-		runConcurrently(t, len(clients), func(index int) error { return clients[index].Close() })
+		c.RunCLI(t, "drain", "proxy-2", "--wait")
+		interrupted := c.startSessionBefore(subject)
+		c.RunCLI(t, "drain", "proxy-2", "--undo")
+		c.waitForCheckpoints(1)
+		c.setCrashPoint("proxy-1", point.pattern)
+		if err := interrupted.runExchanges(subject, recipient, subject, recipient); err != nil {
+			t.Fatalf("%s: %v", point.state, err)
+		}
+		c.clearCrashPoint("proxy-1")
+		c.checkHistories(interrupted)
+		if count := c.readProxyGauge("proxy-2", "sessions_active"); count != 1 {
+			t.Fatalf("%s: proxy-2 has %d sessions, expected 1", point.state, count)
+		}
+		testenv.RequireNoError(t, errors.Join(interrupted.runExchanges(recipient), interrupted.Close()))
 		c.waitForExit("proxy-1")
 		c.waitForEmptyDecoys()
 		testenv.RequireNoError(t, c.Restart("proxy-1"))
 		c.RunCLI(t, "health", "proxy-1", "--wait", "1m")
 	}
+}
+
+// startSessionBefore returns a session in which subject promotes a follower.
+// A vote does so only if the primary is not cleanDecoy.
+func (c *cluster) startSessionBefore(subject exchange) *client {
+	if subject == risky {
+		c.RunCLI(c.t, "drain", cleanDecoy)
+		defer c.RunCLI(c.t, "drain", cleanDecoy, "--undo")
+	}
+	return c.startSession(sender, recipient)
 }
 
 // synchronousStandby keeps an owner from giving a paused standby up, so that no commit is confirmed.
