@@ -5,5 +5,8 @@ State: open
 - **Found by:** a model, twice, with about four handoffs a second on a machine that also ran CI, at load averages near 100. For 30 to 50 s, many holds timed out after 5 s, and their commands got fork errors. Handoffs worked again once the load had ended.
 - **Likely cause:** `ps` showed sandbox launchers blocked in `register_nexthop_notifier`, beside dozens of other processes that waited for the RTNL lock. That contention continued after the lab was stopped.
   Each new network namespace takes the lock, and the pool of ready slots has a constant size.
+- **A holder of the lock** (Linux 7.3, 32 cores, 584 network namespaces, one profile of 3 s): the kernel's `cleanup_net` worker was in `unregister_netdevice_many_notify` for all samples, and 95% of them were in
+  `ilookup` below `__kernfs_remove`. The kernel apparently looks up each removed sysfs file of a device in every sysfs superblock, and each sandbox mounts its own.
+  The end of a slot would then hold the lock for a time that is proportional to the number of sandboxes on the machine. Sandboxes without a sysfs of their own would avoid that.
 - **Untried:** size the pool by demand, or reuse network namespaces.
 - **Test:** none.
