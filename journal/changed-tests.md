@@ -208,7 +208,7 @@ It also read the helpers of the lab tests, the checker and the stages of CI. Ver
 | `TestSlotAttemptsAreShownWithTheirSession`, `TestSlotReachesNoOtherSlotEvenByForwarding`, `TestNoPacketLeavesAMachineOrASlot`, `TestGuests/operator's_guest` | A connection to a node's address must get the sinkhole's status 200 and its event, not a refusal or a timeout | As strict, by a second reader (a model): no node answers plain HTTP with that status, and the observers still require no arrival |
 | The stream cases and `FuzzServices` of `containment/sinkhole` | Moved to `decoy/fakeserver`, with more cases. The fuzzer also compares the output | As strict, by a second reader (a model) |
 
-## Changes from f6d11a0 to 00eca260
+## Changes from f6d11a0 to c413d3c5
 
 A model that wrote none of them read the differences. The restored checks were run, and had no further reader.
 
@@ -238,11 +238,18 @@ A model that wrote none of them read the differences. The restored checks were r
 | `TestConfirmedChangeSurvivesAPowerLossOfTheOnlyOwner`, `TestModel` in `visit` | Also three owners; losses of power | Stricter |
 | `TestRepeatablePublicKeyWorkWaitsForTheLimiter` | A restored copy answers, where a snapshot was refused | Stricter |
 | `TestSwaksLogsInAndRelaysInsideTLS`, console tests, `TestBrokenBuildsFail`, and others with renamed fields | Follow new events, pages and receivers | As strict |
+| `capture/reader`: a void record | Counts as a copy if its sequence number, time and type are equal | The payload is not compared, but a successor repeats its checkpoint's records. No test of the reader has this case |
+| `TestKnownIssueOfATerminalThatCannotFollowIntoASlot` | Both terminals must write after the divergence; only an escalation closes one | Stricter: it names the closed terminal and the exact file |
+| `testTakeoverPoints` | Drains the clean decoy, and tries each state once | Stricter: no repetition until a state is reached |
+| `TestShortCommandsAreReplayedInBursts` | `TestTerminalLinesAreReplayedInBursts` | Follows the new behavior |
 
 Changes of the measurement:
 
 | Change | Verdict |
 |---|---|
-| The injected delays of `exec` channels that a full machine replays together overlap | Each reply is still late by its whole delay, and several injections on one command still add up. But a replay of eight pays their maximum, not their sum, and live channels still wait in turn. It shortens handoffs, so comparisons with 8d213c5 must name it |
+| The injected delays of `exec` channels that a full machine replays together overlap | Each reply is still late by its whole delay, and several injections on one command still add up. But a replay of eight pays their maximum, not their sum, and live channels still wait in turn. It can shorten handoffs, so comparisons with 8d213c5 must name it |
 | A replayed line's text is held with its Enter key | The delay is unchanged, and nothing reaches the decoy earlier. The proxy writes both at once, so the wakeup that it saves was the stand-in's own |
 | `key_replacement` in `field.yaml` has `chattr -R -ia` | The same steps, weights and escalations, on both builds. Without `-R` the emulator would answer, which would lower the load. The sequence in real logs has no `-R`, and is in `real.yaml` |
+
+One run each at scale 0.06, on 8 cores of a machine at load averages of 30 to 120, compared the stand-in with and without the first two changes.
+With them, `peak.yaml` reached 41 of 46 handoffs and `storm-no-think.yaml` 50 of 61; without them, 36 and 53. That is too noisy to give their share of the gain.
