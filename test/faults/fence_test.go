@@ -2,6 +2,8 @@ package faults_test
 
 import (
 	"errors"
+	"fmt"
+	"net"
 	"regexp"
 	"slices"
 	"syscall"
@@ -172,4 +174,27 @@ func (c *cluster) requireMove(clients []*client) {
 // may still count the earlier checkpoints. Those of further sessions show a later sweep.
 func (c *cluster) waitForQuietCheckpoints(count int) {
 	c.waitForCheckpoints(count + len(c.startOnFirstProxy(1)))
+}
+
+// The flows still name the former owner, which drops its sockets without a packet.
+func TestClientsAreResetIfTheSuccessorDiesBeforeItsClaim(t *testing.T) {
+	t.Parallel()
+	failpoints := labtest.BuildWithFailpoints(t)
+	failpoints.Set("before-claim")
+	c := startWithFailpoints(t, failpoints, lab.Options{})
+	clients := c.startSilentClients(1)
+	for _, silent := range clients {
+		testenv.RequireNoError(t, silent.Conn.(*net.TCPConn).SetKeepAlive(false))
+	}
+	testenv.RequireNoError(t, c.Pause("proxy-1"))
+	c.waitForSuccessorAt("before-claim")
+	testenv.RequireNoError(t, errors.Join(c.Kill("proxy-2"), c.Resume("proxy-1")))
+	runConcurrently(t, len(clients), func(index int) error {
+		const resetTimeout = 40 * time.Second
+		deadlineErr := clients[index].SetReadDeadline(time.Now().Add(resetTimeout))
+		if _, err := clients[index].reader.ReadByte(); !errors.Is(err, syscall.ECONNRESET) {
+			return fmt.Errorf("the client's read returned %w, expected ECONNRESET", errors.Join(deadlineErr, err))
+		}
+		return nil
+	})
 }

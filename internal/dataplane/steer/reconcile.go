@@ -28,6 +28,9 @@ const (
 // FindSockets returns those flows for which a proxy's kernel has a socket.
 var FindSockets = rpc.Method[[]Flow, []Flow]{Path: "/v1/sockets", Roles: []pki.Role{pki.RoleSwitch}}
 
+// ReconcileFlows tells a switch that the caller has dropped sockets without a packet.
+var ReconcileFlows = rpc.Method[struct{}, struct{}]{Path: "/v1/reconcile", Roles: []pki.Role{pki.RoleProxy}}
+
 func (s *flowSwitch) requestReconciliation() {
 	select {
 	case s.reconcileRequests <- struct{}{}:

@@ -113,6 +113,10 @@ func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credent
 	GetFlows.Handle(mux, s.getFlows)
 	arbiter.NewServer().Handle(mux)
 	ClaimFlows.Handle(mux, s.claimFlows)
+	ReconcileFlows.Handle(mux, func(context.Context, string, struct{}) (struct{}, error) {
+		s.requestReconciliation()
+		return struct{}{}, nil
+	})
 	GetHealth.Handle(mux, func(_ context.Context, _, proxyName string) (flowtable.Health, error) {
 		if installed := s.installed.Load(); installed != nil {
 			return installed.health[proxyName], nil

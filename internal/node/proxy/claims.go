@@ -22,6 +22,8 @@ const (
 	claimRetryInterval = 100 * time.Millisecond
 	// claimTimeout ends the attempts. A switch that returns later asks the proxies.
 	claimTimeout = 10 * time.Second
+	// reconciliationDelay lets the sessions that are dropped together share one request.
+	reconciliationDelay = time.Second
 )
 
 // claimRound is the claims that go to the switches together.
@@ -100,4 +102,23 @@ func (s *server) claimFlows(node config.Switch, claims []steer.Claim) (routed []
 		}
 	}
 	return routed, nil
+}
+
+// scheduleReconciliation follows a dropped session. If its successor has died before the
+// claim, the flow still names this proxy, and only a switch can have the client reset.
+func (s *server) scheduleReconciliation() {
+	if s.moves.isReconciliationDue.Swap(true) {
+		return
+	}
+	time.AfterFunc(reconciliationDelay, func() {
+		s.moves.isReconciliationDue.Store(false)
+		ctx, cancel := context.WithTimeout(s.moves.ctx, claimTimeout)
+		defer cancel()
+		var calls sync.WaitGroup
+		for _, node := range s.settings.Load().deployment.Switches {
+			// A switch that restarts or regains contact reconciles by itself.
+			calls.Go(func() { _, _ = steer.ReconcileFlows.Call(ctx, s.moves.switches, node.Address.String(), struct{}{}) })
+		}
+		calls.Wait()
+	})
 }

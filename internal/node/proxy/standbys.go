@@ -36,6 +36,8 @@ type moves struct {
 	isDrained         atomic.Bool
 	adoptions         monitor.CounterSet
 	claims            claimQueue
+	// isReconciliationDue is set from a dropped session until the switches are told.
+	isReconciliationDue atomic.Bool
 }
 
 // startMoves returns a function that must follow the end of all sessions, whose last commits need the standbys.

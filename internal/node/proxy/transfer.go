@@ -152,6 +152,7 @@ func (c *connection) dropSession() {
 		r.commits.markEnded()
 	}
 	c.abortSession(errors.New("moved"))
+	c.server.scheduleReconciliation()
 }
 
 func (c *connection) getSessionID() record.SessionID {
