@@ -53,6 +53,8 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
 | [slot-start-1](bugs/slot-start-1.md) | handoffs time out while the kernel's network lock is contended |  |
 | [spec-19](bugs/spec-19.md) | the overlay cannot rename a directory of the image |  |
+| [takeover-1](bugs/takeover-1.md) | a session is reset just after its login was confirmed |  |
+| [takeover-2](bugs/takeover-2.md) | a session whose successor died at once has no end |  |
 
 ## No promise broken, or no fix possible
 
@@ -520,6 +522,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [takeover-12](bugs/takeover-12.md) | a packet-spliced session never gets the server's FIN |  |
 | [takeover-14](bugs/takeover-14.md) | an upload is truncated if its follower is replaced |  |
 | [takeover-15](bugs/takeover-15.md) | with two switches a flow gets two owners, and answered commands leave the log |  |
+| [takeover-3](bugs/takeover-3.md) | a client hangs if the successor dies before its claim |  |
 | [terminals-1](bugs/terminals-1.md) | the recall of a pasted block lost a confirmed write |  |
 | [terminals-2](bugs/terminals-2.md) | Backspace over a multibyte character changed a stored file |  |
 | [terminals-3](bugs/terminals-3.md) | a refused command that was typed ahead again lost the visit's writes |  |

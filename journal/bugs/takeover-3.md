@@ -1,11 +1,8 @@
-# takeover-3: a partitioned former owner rolled a visit back
+# takeover-3: a client hangs if the successor dies before its claim
 
 State: fixed
 
-- **Found by:** an independent tester (a model), as takeover-3.
-- **How it showed:** after the partition, a login lacked the lines that were written through the new proxy.
-- **Cause:** the former owner failed over to a new slot and published it. The record had no epoch.
-- **Fix:** a successor records its epoch and publishes its own slot again. Changes of a lower epoch have no effect, and their proxy drops the session.
-- **Failed attempts:** setting the epoch after the session had resumed made a second move drop itself, at the sight of the first move's epoch.
-- **Cost:** the record keeps the epochs of its eight latest moved sessions.
-- **Test:** `TestSuccessorFencesTheFormerOwnerAndTakesItsToken`; `TestDrainMovesEverySession`.
+- **Found by:** a model, with a paused proxy and a standby that was killed during the takeover.
+- **Cause:** the flow still named the former owner, which dropped its socket without a packet 5 s later. No event made a switch compare its flows after that, so a client that only read got no reset.
+- **Fix:** a proxy that drops a session asks the switches to reconcile, at most once a second. The session still ends.
+- **Test:** `TestClientsAreResetIfTheSuccessorDiesBeforeItsClaim`. Without the fix, its reads time out after 40 s.
