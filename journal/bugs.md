@@ -511,6 +511,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [stress-9](bugs/stress-9.md) | long typed lines stop all checkpoints of a proxy |  |
 | [takeover-1](bugs/takeover-1.md) | a copy of a lost transcript replaces the visit's slot | history-2, visits-15 |
 | [takeover-2](bugs/takeover-2.md) | a switch that returns from a partition ends healthy sessions |  |
+| [takeover-4](bugs/takeover-4.md) | a connection without a login waits for its paused proxy |  |
 | [takeover-3](bugs/takeover-3.md) | a partitioned former owner rolled a visit back |  |
 | [takeover-4](bugs/takeover-4.md) | a handed-off session that was taken over has no failover |  |
 | [takeover-5](bugs/takeover-5.md) | after the loss of a switch, clients that wait for output hang |  |

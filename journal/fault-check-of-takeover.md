@@ -17,4 +17,6 @@ Seven runs had 53 faults of 0.3 to 5 s: kills, pauses, flapping, partitions, one
 
 In one run, 18 scripts got an error for lack of resources. The three that were examined had reached the hold timeout of a handoff. The lab had ten minutes of retained visits and the load average was 120. The cause was not established.
 
-The bound of 250 ms for healthy proxies was not checked, since the machine was too busy. Neither were Cowrie and packet exports, OpenSSH as the client, or power loss.
+With the fix, a default lab had a pause of 40 s, which showed [takeover-4](bugs/takeover-4.md), and six more faults. All 169 scripts of those six passed, and the Cowrie export had the commands of all 17 that were compared.
+
+The bound of 250 ms for healthy proxies was not checked, since the machine was too busy. Neither were packet exports, OpenSSH as the client, or power loss.
