@@ -129,7 +129,8 @@ func (d *Directory) Join(binding protocol.Binding) protocol.Conn {
 	c := &memberConn{sessionEpoch: sessionEpoch{SessionID: binding.SessionID}, directory: d, entry: e}
 	c.changed.L = &d.mutex
 	if c.SessionID != "" {
-		if len(e.memberCounts) == 0 && !e.record.HasSlot() {
+		// With a state, Enter needs a round trip anyway, and a reservation would only block logins after a proxy's crash.
+		if len(e.memberCounts) == 0 && !e.record.hasState() {
 			e.holder = c
 		}
 		e.memberCounts[c.SessionID]++

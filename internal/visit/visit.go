@@ -189,7 +189,7 @@ type intent uint8
 
 const (
 	// intentReserve is the initial intent. The only member of a visit without a
-	// slot gets the token at once, so that its login waits for no round trip.
+	// state gets the token at once, so that its login waits for no round trip.
 	intentReserve intent = iota
 	intentNone
 	// intentAcquire asks for the token, unless the visit has a slot.

@@ -5,5 +5,10 @@ State: open
 - **Found by:** a model. 24 visits reconnect in a loop while a proxy is killed. In two of three kills, one visit's next login waited 10 s, although the other proxy was healthy.
 - **Cause, by reading:** a connection reserves its visit's token before its login, when it has no standby. The owners keep that for a third of `lease_grace_period` after the link's loss, also if the proxy has exited.
   Three kills on 8d213c5 showed no stall, which is too few to call it a regression.
-- **Untried:** release the reservations of a proxy that the switches have declared dead.
-- **Test:** none.
+- **Fixed part:** a visit that has a state gets no reservation, since its login needs a round trip anyway. That login now asks its owners in turn, which adds one round trip or two.
+  Three kills stalled 9 logins before, and six kills stalled none after (one run each).
+- **What remains:** a visit without a state keeps its reservation, and any connection holds the token from its login until it has a standby.
+- **Not built:** revoking a reservation 2.5 s after the link's loss. A reservation is used without a message, so an owner cannot tell it from the token of a session that awaits its takeover.
+  Reporting each use would cost every login two requests.
+- **Untried:** release the tokens of a proxy once all of its standbys have finished their takeovers.
+- **Test:** `TestLoginDoesNotWaitForTheHandshakeOfAKilledProxy` for the fixed part.
