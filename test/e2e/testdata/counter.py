@@ -36,8 +36,8 @@ def count_in_register(host):
         if line == "escalate\n":
             exchange_pdu(bytes.fromhex("10 0005 0001 02 0001"))
         elif line.strip():
-            count = exchange_pdu(bytes.fromhex("03 0000 0001"))[-1] + 1
-            exchange_pdu(bytes.fromhex("06 0000 00") + bytes([count]))
+            count = int.from_bytes(exchange_pdu(bytes.fromhex("03 0000 0001"))[-2:], "big") + 1
+            exchange_pdu(bytes.fromhex("06 0000") + count.to_bytes(2, "big"))
             print(count, "modbus", flush=True)
 
 
