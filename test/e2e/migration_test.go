@@ -107,9 +107,10 @@ func startMovingCluster(t *testing.T, options lab.Options) (*cluster, []*movingC
 		if t.Failed() {
 			listing, _ := exec.Command(c.Binary, "sessions", "list", "--json", "--dir", c.Directory).CombinedOutput()
 			t.Logf("the sessions are:\n%s", listing)
-			for _, ended := range regexp.MustCompile(`"id":"(\w+)".*"end_time"`).FindAllSubmatch(listing, 2) {
+			for _, ended := range regexp.MustCompile(`"id":"(\w+)".*"end_time"`).FindAllSubmatch(listing, -1) {
 				transcript, _ := exec.Command(c.Binary, "sessions", "show", string(ended[1]), "--dir", c.Directory).CombinedOutput()
-				t.Logf("a session has ended:\n%s", transcript)
+				events := regexp.MustCompile(`(?m)^\S+ \* .*\n`).FindAll(transcript, -1)
+				t.Logf("session %s has ended after these events:\n%s", ended[1], bytes.Join(events[max(len(events)-8, 0):], nil))
 			}
 		}
 	})
