@@ -19,7 +19,12 @@ Linux lists every socket of a network namespace, so a permanent listener must be
 
 The seccomp filter passes `connect` and `sendto` to the machine if the address has the length of an IP address. The machine binds exactly
 that address, and lets the call continue. Isolation does not depend on it: without a listener the slot's own stack refuses the attempt.
-A DNS socket is connected to its last client before the reply, so it is no listener either. The calls are limited to 1,000 a second, since a UDP flood would otherwise use the host's processors outside its slot's budget. A slot that uses no network now has no sinkhole socket.
+The calls are limited to 1,000 a second, since a UDP flood would otherwise use the host's processors outside its slot's budget. A slot that uses no network now has no sinkhole socket.
+
+A DNS socket was first connected to its last client, once as many source ports had sent as calls had been made. Two clients that got the same
+ephemeral port left it listed for 10 s. Among the 65 lookups of `TestSlotAttemptsAreShownWithTheirSession` that has a probability of about 7%, and it failed CI.
+The socket is now connected to port 0 of its clients' address, which Linux matches with any port, so nothing is counted. There is one for
+loopback and one for the slot's own address. A client that binds a third address is refused.
 
 An agent's sinkhole is already in another namespace than its hosts. It never learns of a half-open scan, so each SYN to another port is still logged.
 

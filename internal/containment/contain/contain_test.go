@@ -230,6 +230,36 @@ func TestSlotListenersAreBoundedAndTemporary(t *testing.T) {
 	expectListeners(0)
 }
 
+func TestSlotResolverIsNeverListedAsAListener(t *testing.T) {
+	file := createSlotNamespace(t)
+	slot, err := contain.AttachSlot(file, "", func(event.Egress) {})
+	testenv.RequireNoError(t, errors.Join(err, slot.Bind(protocol.Binding{SessionID: "session", Target: netip.MustParseAddrPort("100.64.0.1:22")})))
+	defer slot.Close()
+	// The kernel can give a new client the port of an earlier one.
+	queries := [][2]string{{"127.0.0.1:40000", "203.0.113.2:53"}, {"127.0.0.1:40000", "203.0.113.2:53"}, {"100.64.0.1:0", "203.0.113.2:53"}, {"0.0.0.0:0", "203.0.113.2:53"}, {"0.0.0.0:0", "127.0.0.53:53"}}
+	tableNames := []string{"udp"}
+	if namespace.SupportsIPv6() {
+		queries, tableNames = append(queries, [2]string{"[::]:0", "[2001:db8::2]:53"}), append(tableNames, "udp6")
+	}
+	for _, query := range queries {
+		source, destination := query[0], query[1]
+		slot.PrepareDestination(syscall.IPPROTO_UDP, netip.MustParseAddrPort(destination))
+		testenv.RequireNoError(t, namespace.Run(file, func() error {
+			client := dns.Client{Timeout: time.Minute, Dialer: &net.Dialer{LocalAddr: net.UDPAddrFromAddrPort(netip.MustParseAddrPort(source))}}
+			if _, _, err := client.Exchange(new(dns.Msg).SetQuestion("example.test.", dns.TypeA), destination); err != nil {
+				return err
+			}
+			for _, name := range tableNames {
+				// State 07 is that of an unconnected socket.
+				if table, err := os.ReadFile("/proc/thread-self/net/" + name); err != nil || strings.Contains(string(table), ":0000 07 ") {
+					return errors.Join(err, fmt.Errorf("after a query from %s to %s, expected no listener:\n%s", source, destination, table))
+				}
+			}
+			return nil
+		}))
+	}
+}
+
 // BenchmarkSlotNetwork compares AttachSlot with a veth pair for each slot.
 func BenchmarkSlotNetwork(b *testing.B) {
 	b.Run("sockets", func(b *testing.B) {

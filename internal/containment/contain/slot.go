@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"os"
 	"sync/atomic"
@@ -115,18 +114,22 @@ func addLocalDefaultRoutes() error {
 // addLocalRoute gives attempts a loopback source address, which distinguishes
 // the replies to them from further attempts.
 func addLocalRoute(destination netip.Prefix) error {
-	source := net.IPv6loopback
-	if destination.Addr().Is4() {
-		source = net.IPv4(127, 0, 0, 1).To4()
-	}
 	err := netlink.RouteReplace(&netlink.Route{
 		Table: unix.RT_TABLE_LOCAL, Type: unix.RTN_LOCAL, Scope: netlink.SCOPE_HOST,
-		Dst: namespace.ConvertPrefix(destination), Src: source, LinkIndex: loopbackIndex,
+		Dst: namespace.ConvertPrefix(destination), Src: getLoopbackAddress(destination.Addr()).AsSlice(), LinkIndex: loopbackIndex,
 	})
 	if err != nil {
 		return fmt.Errorf("add local route %s: %w", destination, err)
 	}
 	return nil
+}
+
+// getLoopbackAddress returns the loopback address of the family of address.
+func getLoopbackAddress(address netip.Addr) netip.Addr {
+	if address.Is4() {
+		return netip.AddrFrom4([4]byte{127, 0, 0, 1})
+	}
+	return netip.IPv6Loopback()
 }
 
 func openObserver(filter []bpf.Instruction) (*socket.Conn, error) {

@@ -17,12 +17,21 @@ import (
 func (s *Slot) PrepareDestination(transport byte, destination netip.AddrPort) {
 	address, isQuery := destination.Addr(), transport == unix.IPPROTO_UDP && destination.Port() == fakeserver.DNSPort
 	isRemote := s.isRemote(address) && fakeserver.AnswersAddress(address)
-	// A resolver on loopback stands for a local cache.
-	if isQuery && (isRemote || address.IsLoopback()) || transport == unix.IPPROTO_TCP && isRemote && destination.Port() != 0 {
-		endpoint := sinkhole.Endpoint{Transport: transport, Address: destination}
-		if s.sinkhole.ExpectClient(s.namespace, endpoint) == nil {
-			s.expected.addEndpoint(endpoint)
+	switch {
+	case isQuery && (isRemote || address.IsLoopback()): // A resolver on loopback stands for a local cache.
+		s.expectClient(transport, destination, getLoopbackAddress(address))
+		// A program can also bind its socket to the slot's address.
+		if binding := s.binding.Load(); binding != nil && binding.Target.Addr().BitLen() == address.BitLen() {
+			s.expectClient(transport, destination, binding.Target.Addr())
 		}
+	case transport == unix.IPPROTO_TCP && isRemote && destination.Port() != 0:
+		s.expectClient(transport, destination, netip.Addr{})
+	}
+}
+
+func (s *Slot) expectClient(transport byte, destination netip.AddrPort, source netip.Addr) {
+	if s.sinkhole.ExpectClient(s.namespace, sinkhole.Endpoint{Transport: transport, Address: destination, Source: source}) == nil {
+		s.expected.addEndpoint(sinkhole.Endpoint{Transport: transport, Address: destination})
 	}
 }
 

@@ -7,9 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"sync"
-	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -19,6 +17,7 @@ import (
 
 // A program can list the sockets of its network namespace. A listener there therefore exists
 // only from a client's system call until its arrival, and only at the address that it dials.
+// A UDP socket is connected to port 0 of its clients' address, so it is never listed as a listener.
 
 const (
 	// ClientTimeout is how long a listener waits for an expected client.
@@ -34,6 +33,8 @@ type Endpoint struct {
 	// Transport is an IP protocol number.
 	Transport byte
 	Address   netip.AddrPort
+	// Source is the address of the clients of a UDP endpoint.
+	Source netip.Addr
 }
 
 type expectedClients struct {
@@ -47,12 +48,11 @@ type expectedClients struct {
 type temporaryListener struct {
 	endpoint Endpoint
 	socket   interface {
-		syscall.Conn
 		SetDeadline(time.Time) error
 		Close() error
 	}
 	deadline time.Time
-	// pendingCount is the number of expected clients that have not arrived.
+	// pendingCount is the number of expected TCP clients that have not arrived.
 	pendingCount int
 }
 
@@ -78,9 +78,7 @@ func (s *Server) ExpectClient(file *os.File, endpoint Endpoint) error {
 		}
 	}
 	listener := e.listeners[endpoint]
-	if listener.pendingCount++; endpoint.Transport == unix.IPPROTO_UDP {
-		listener.setPeer(netip.AddrPort{})
-	}
+	listener.pendingCount++
 	listener.extendDeadline()
 	return nil
 }
@@ -89,20 +87,15 @@ func (s *Server) startListener(file *os.File, endpoint Endpoint) error {
 	if err := s.ctx.Err(); err != nil {
 		return err
 	}
-	// For IPv6, a local route does not suffice to bind an address.
-	settings := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
-		return raw.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.SOL_IP, unix.IP_FREEBIND, 1) })
-	}}
 	listener := &temporaryListener{endpoint: endpoint}
 	var serve func()
 	err := namespace.Run(file, func() error {
 		if endpoint.Transport == unix.IPPROTO_TCP {
-			socket, err := listenTCP(settings, endpoint.Address.String())
+			socket, err := listenTCP(net.ListenConfig{Control: allowAnyAddress}, endpoint.Address.String())
 			listener.socket, serve = socket, func() { s.acceptExpected(listener, socket) }
 			return err
 		}
-		conn, err := settings.ListenPacket(s.ctx, "udp", endpoint.Address.String())
-		socket, _ := conn.(*net.UDPConn)
+		socket, err := openConnectedSocket(endpoint)
 		listener.socket, serve = socket, func() { s.answerExpected(listener, socket) }
 		return err
 	})
@@ -161,11 +154,8 @@ func (s *Server) acceptExpected(listener *temporaryListener, socket *net.TCPList
 	}
 }
 
-// answerExpected connects socket to the last expected client, which may send further
-// queries. A connected socket is not listed as a listener.
 func (s *Server) answerExpected(listener *temporaryListener, socket *net.UDPConn) {
-	const rememberedClientLimit = 256
-	packet, clients := make([]byte, fakeserver.QuerySizeLimit), map[netip.AddrPort]bool{}
+	packet := make([]byte, fakeserver.QuerySizeLimit)
 	for {
 		length, client, err := socket.ReadFromUDPAddrPort(packet)
 		if errors.Is(err, unix.ECONNREFUSED) { // A client has left before its reply.
@@ -177,38 +167,10 @@ func (s *Server) answerExpected(listener *temporaryListener, socket *net.UDPConn
 			continue
 		}
 		s.expected.mutex.Lock()
-		if len(clients) == rememberedClientLimit {
-			clear(clients)
-		}
-		if !clients[client] {
-			listener.pendingCount = max(listener.pendingCount-1, 0)
-		}
-		if clients[client] = true; listener.pendingCount == 0 {
-			listener.setPeer(client)
-		}
 		listener.extendDeadline()
 		s.expected.mutex.Unlock()
 		if reply := s.answerDatagram(packet[:length], client); reply != nil {
 			_, _ = socket.WriteToUDPAddrPort(reply, client) // the client retries
 		}
 	}
-}
-
-// setPeer connects a UDP socket, or disconnects it if peer is the zero value. After a failure it only stays visible.
-func (l *temporaryListener) setPeer(peer netip.AddrPort) {
-	raw, err := l.socket.SyscallConn()
-	if err != nil {
-		return
-	}
-	_ = raw.Control(func(descriptor uintptr) {
-		switch address, port := peer.Addr(), int(peer.Port()); {
-		case address.Is4():
-			_ = unix.Connect(int(descriptor), &unix.SockaddrInet4{Addr: address.As4(), Port: port})
-		case address.Is6():
-			_ = unix.Connect(int(descriptor), &unix.SockaddrInet6{Addr: address.As16(), Port: port})
-		default:
-			unspecified := unix.RawSockaddr{Family: unix.AF_UNSPEC}
-			_, _, _ = unix.Syscall(unix.SYS_CONNECT, descriptor, uintptr(unsafe.Pointer(&unspecified)), unsafe.Sizeof(unspecified))
-		}
-	})
 }
