@@ -16,6 +16,7 @@ import (
 	"decoysplice/internal/protocol/mysql"
 	"decoysplice/internal/protocol/postgres"
 	"decoysplice/internal/protocol/s7comm"
+	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/smtp"
 	"decoysplice/internal/protocol/sqlwire"
 )
@@ -51,21 +52,24 @@ type Dissector interface {
 	FlushParts() []Part
 }
 
+// constructors is the registry of dissectors, by protocol name.
+var constructors = map[string]func() Dissector{
+	shell.Protocol: func() Dissector { return &sshDissector{} },
+	postgres.Name: func() Dissector {
+		return &postgresDissector{columnsByCommand: sqlwire.Cache[string, []postgres.Column]{}}
+	},
+	mysql.Name: func() Dissector {
+		return &mysqlDissector{statements: sqlwire.Cache[uint64, *mysqlStatement]{}, current: &mysqlStatement{}}
+	},
+	smtp.Name:   func() Dissector { return &smtpDissector{} },
+	modbus.Name: func() Dissector { return modbusDissector{} },
+	s7comm.Name: func() Dissector { return &s7Dissector{} },
+}
+
 // New returns the dissector for the protocol with that name.
 func New(protocolName string) Dissector {
-	switch protocolName {
-	case "ssh":
-		return &sshDissector{}
-	case postgres.Name:
-		return &postgresDissector{columnsByCommand: sqlwire.Cache[string, []postgres.Column]{}}
-	case mysql.Name:
-		return &mysqlDissector{statements: sqlwire.Cache[uint64, *mysqlStatement]{}, current: &mysqlStatement{}}
-	case smtp.Name:
-		return &smtpDissector{}
-	case modbus.Name:
-		return modbusDissector{}
-	case s7comm.Name:
-		return &s7Dissector{}
+	if construct := constructors[protocolName]; construct != nil {
+		return construct()
 	}
 	return plainDissector{}
 }

@@ -5,10 +5,9 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
-)
 
-// builtinProtocols lists the protocols that need no definition.
-var builtinProtocols = []string{"ssh", "smtp", "postgres", "mysql", "modbus", "s7comm", "raw"}
+	"decoysplice/internal/protocol/adapters"
+)
 
 // Service gives a range of public addresses a persona and open TCP ports.
 type Service struct {
@@ -30,12 +29,12 @@ func (d *Deployment) FindService(target netip.AddrPort) (persona, protocol strin
 
 // ListProtocols returns the names of the built-in and the operator's protocols.
 func (d *Deployment) ListProtocols() []string {
-	return slices.Concat(builtinProtocols, sortKeys(d.Protocols))
+	return slices.Concat(adapters.ListNames(), sortKeys(d.Protocols))
 }
 
 func (d *Deployment) validateProtocols(v validator) {
 	for _, name := range sortKeys(d.Protocols) {
-		if slices.Contains(builtinProtocols, name) {
+		if slices.Contains(adapters.ListNames(), name) {
 			v.selectPath(name).reportf("protocol %q is built in and cannot be redefined", name)
 		}
 		if err := d.Protocols[name].Validate(); err != nil {

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/protocol/adapters"
 )
 
 // Version orders tables. A table from newer settings is newer than any table
@@ -64,8 +65,7 @@ func Compile(deployment *config.Deployment, drained, registered []string) Table 
 }
 
 // HashesAddressesOnly reports whether all connections of protocol between two
-// addresses must reach one proxy. A database client cancels a query on a second
-// connection, and only the first one's proxy can translate the identifier.
+// addresses must reach one proxy.
 func HashesAddressesOnly(protocol string) bool {
-	return protocol == "postgres" || protocol == "mysql"
+	return adapters.GetDescriptor(protocol).HashesAddressesOnly
 }

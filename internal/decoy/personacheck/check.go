@@ -18,30 +18,6 @@ import (
 	"decoysplice/internal/protocol/ssh"
 )
 
-// valuePatterns holds the keys of Persona.Services by protocol, each with the
-// pattern of its value. A key that ends in a dot or a space is a prefix. The
-// adapter or emulator checks a value whose pattern is empty. SMTP is absent,
-// since its emulator looks up arbitrary classes of input.
-var valuePatterns = map[string]map[string]string{
-	"ssh": {
-		"version": "", "auth_methods": "", "authorized_keys.": "", "max_startups": "", "login_grace_time": "", "max_auth_tries": "", "max_sessions": "",
-		"tree": "", "processes": "", "terminal_types": "", "fixed_user": "", "model_cpu_count": "", "unsupported": "", "sftp_version": "", "sftp_limits": "",
-		"file ": "", "output ": "", "terminal_output ": "", "environment ": "", "greeting ": "", "prompt ": "", "aliases ": "",
-		"cron_process": "", "binary_file ": "", "reply ": "", "root_reply ": "", "user_reply ": "",
-	},
-	"postgres": {
-		"authentication": "scram-sha-256|md5|password", "tls": "on|off", "login_timeout": `\d{1,9}`,
-		"parameters": "", "first_table_oid": "", "shows_session_addresses": "", "reserved_words": "", "report.": "", "reply.": "", "tables.": "",
-	},
-	"mysql": {
-		"authentication": "mysql_native_password|caching_sha2_password", "tls": "on|off", "login_timeout": `\d{1,9}`,
-		"version": "", "capabilities": `0x[0-9a-fA-F]{1,16}|\d{1,19}`, "collation": `\d{1,3}`,
-		"account": "", "utc_offset": "", "reserved_words": "", "reply.": "", "tables.": "",
-	},
-	"modbus": {"coils.": "", "discrete_inputs.": "", "holding_registers.": "", "input_registers.": "", "reply.": ""},
-	"s7comm": {"reference": "", "setup": "", "status.": "", "size.": ""},
-}
-
 // ValidateFile checks the file of the persona personaName.
 func ValidateFile(deployment *config.Deployment, personaName string) error {
 	path, protocols := deployment.Personas[personaName], deployment.ListProtocols()
@@ -87,12 +63,12 @@ func ValidateFile(deployment *config.Deployment, personaName string) error {
 }
 
 func findValuePattern(protocolName, key string) (pattern string, isKnown bool) {
-	patterns, hasFixedKeys := valuePatterns[protocolName]
+	emulator, _ := emulators.Find(protocolName)
 	if index := strings.IndexAny(key, ". "); index >= 0 {
 		key = key[:index+1]
 	}
-	pattern, isKnown = patterns[key]
-	return pattern, isKnown || !hasFixedKeys
+	pattern, isKnown = emulator.Keys[key]
+	return pattern, isKnown || emulator.Keys == nil
 }
 
 // startService parses the values of one protocol as a proxy and a cheap decoy do.

@@ -12,9 +12,7 @@ import (
 	"decoysplice/internal/base/fairshare"
 	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/protocol/modbus"
-	"decoysplice/internal/protocol/s7comm"
-	"decoysplice/internal/protocol/smtp"
+	"decoysplice/internal/protocol/adapters"
 )
 
 // poolUsage counts the slots of an agent's interchangeable decoys by source.
@@ -30,7 +28,7 @@ func (u *poolUsage) isDominant(source netip.Addr) bool { return u.IsDominant(sou
 
 // isMinor reports whether the slot's state is of little value: its protocol runs no code of the attacker.
 func (s *slot) isMinor() bool {
-	return s.key.Protocol == smtp.Name || s.key.Protocol == modbus.Name || s.key.Protocol == s7comm.Name
+	return adapters.GetDescriptor(s.key.Protocol).RunsNoAttackerCode
 }
 
 // evictionRank orders the slots that can yield to a request. The lowest goes first.

@@ -16,6 +16,7 @@ import (
 	"decoysplice/internal/dataplane/rawtcp"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/adapters"
 	"decoysplice/internal/protocol/event"
 )
 
@@ -183,6 +184,11 @@ func (c *connection) reportPanic(cause any) string {
 
 func (c *connection) Persona() *persona.Persona   { return c.profile.persona }
 func (c *connection) Identity() *persona.Identity { return c.identity }
+
+// getDescriptor describes the protocol that the session's decoys speak.
+func (c *connection) getDescriptor() *protocol.Descriptor {
+	return adapters.GetDescriptor(c.binding.Protocol)
+}
 
 // GetProxyIndex implements protocol.Replica.
 func (c *connection) GetProxyIndex() (index, count int) {

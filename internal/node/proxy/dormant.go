@@ -1,14 +1,9 @@
 package proxy
 
-import (
-	"decoysplice/internal/protocol/modbus"
-	"decoysplice/internal/protocol/s7comm"
-)
+import "decoysplice/internal/protocol"
 
-// startsDormant is true in the industrial protocols. Their first request takes the
-// place of a login, so that a silent connection costs its visit no slot.
 func (c *connection) startsDormant() bool {
-	return c.sharesMachine() && (c.binding.Protocol == modbus.Name || c.binding.Protocol == s7comm.Name)
+	return c.sharesMachine() && c.getDescriptor().VisitEntry == protocol.EntersAtFirstRequest
 }
 
 // activateSession enters the visit of a dormant session, at its first request.

@@ -11,10 +11,8 @@ import (
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/verify"
 	"decoysplice/internal/session"
-	"decoysplice/internal/session/determinism"
 	"decoysplice/internal/session/forecast"
 	"decoysplice/internal/session/pace"
-	"decoysplice/internal/session/refusal"
 )
 
 // policy implements session.Policy with the rules that are current at each call.
@@ -59,18 +57,10 @@ func (p *policy) InspectOutput(output protocol.Message) *rules.Trigger {
 	}
 }
 
-// getSlotCost estimates the CPU time to lease and reset a slot. A database has a server for each.
-func getSlotCost(protocolName string) time.Duration {
-	if protocolName == "postgres" || protocolName == "mysql" {
-		return 50 * time.Millisecond
-	}
-	return 5 * time.Millisecond
-}
-
 func (p *policy) NeedsReservation() bool { return p.forecast.NeedsReservation() }
 
 func (p *policy) ObserveInput(input protocol.Message, step forecast.Step) forecast.Allowance {
-	step.Class, step.Cost = "file access", step.Cost+getSlotCost(p.binding.Protocol)
+	step.Class, step.Cost = "file access", step.Cost+p.getDescriptor().SlotCost
 	if !input.Has(protocol.Opaque) || input.Has(protocol.Submit) {
 		step.Class = pace.Classify(p.binding.Protocol, input)
 	}
@@ -80,16 +70,16 @@ func (p *policy) ObserveInput(input protocol.Message, step forecast.Step) foreca
 func (p *policy) ObserveEscalation() { p.forecast.ObserveEscalation() }
 
 func (p *policy) ObserveClose(step forecast.Step) {
-	step.Cost += getSlotCost(p.binding.Protocol)
+	step.Cost += p.getDescriptor().SlotCost
 	p.forecast.ObserveClose(step)
 }
 
 func (p *policy) IsIndependent(input protocol.Message) bool {
-	return p.binding.Protocol == "ssh" && determinism.IsIndependent(input)
+	return p.getDescriptor().IsIndependent(input)
 }
 
 func (p *policy) IsDeterministic(input protocol.Message) bool {
-	return determinism.IsDeterministic(p.binding.Protocol, input)
+	return p.getDescriptor().IsDeterministic(input)
 }
 
 func (p *policy) IsReadOnly(input protocol.Message) bool {
@@ -100,30 +90,31 @@ func (c *connection) isReadOnly(input protocol.Message) bool {
 	if pattern := c.settings.readOnlyPatterns[c.binding.Protocol]; pattern != nil && input.Has(protocol.Submit) {
 		return pattern.MatchString(input.Command)
 	}
-	return determinism.IsReadOnly(c.binding.Protocol, input)
+	return c.getDescriptor().IsReadOnly(input)
 }
 
 func (p *policy) ListPaths(input protocol.Message) []string {
-	if p.binding.Protocol != "ssh" {
-		return nil
-	}
-	return determinism.ListPaths(input)
+	return p.getDescriptor().ListPaths(input)
 }
 
 func (p *policy) BuildSubstitutes(refused []protocol.Message, output protocol.Message) []protocol.Message {
-	return refusal.BuildSubstitutes(p.binding.Protocol, refused, output)
+	return p.getDescriptor().BuildSubstitutes(refused, output)
 }
 
 func (p *policy) IsSubstituteError(output protocol.Message) bool {
-	return refusal.IsSubstituteError(p.binding.Protocol, output)
+	return p.getDescriptor().IsSubstituteError(output)
 }
 
 func (p *policy) GetJobDuration(input protocol.Message) time.Duration {
-	return determinism.GetJobDuration(p.binding.Protocol, input)
+	return p.getDescriptor().GetJobDuration(input)
+}
+
+func (p *policy) TrackTransactionTime(hasShownTime bool, output protocol.Message) bool {
+	return p.getDescriptor().TrackTransactionTime(hasShownTime, output)
 }
 
 func (p *policy) GetChannelKinds() session.ChannelKinds {
-	if p.binding.Protocol == "ssh" {
+	if p.binding.Protocol == shell.Protocol {
 		return session.ChannelKinds{
 			Open: shell.KindSetup, EOF: shell.KindEOF, Close: shell.KindClose, CloseOutput: shell.KindCloseOutput, HangUp: shell.KindHangUp, Forward: shell.KindForward,
 		}
@@ -137,14 +128,6 @@ func (p *policy) GetRoundTrip() time.Duration {
 
 func (p *policy) GetHoldExtension(decoyName string) time.Duration {
 	return pool.ComputeHoldExtension(p.server.decoys.GetSpeed(p.binding, decoyName))
-}
-
-// getUnsupportedTimeout returns how slow a server of the protocol can plausibly be.
-func getUnsupportedTimeout(protocolName string) time.Duration {
-	if protocolName == "modbus" || protocolName == "s7comm" {
-		return time.Second
-	}
-	return 5 * time.Second
 }
 
 func (p *policy) JudgeReply(reply []protocol.Message) ([]byte, string) {

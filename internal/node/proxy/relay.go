@@ -92,7 +92,7 @@ func buildRelay(c *connection, history *transcript.Transcript) *relay {
 	})
 	r.timer = c.server.scheduler.NewTimer(r.wakeMachine)
 	r.initializeCommits()
-	r.policy = &policy{connection: c, forecast: c.server.forecasts.StartSession(c.binding.Protocol, getSlotCost(c.binding.Protocol))}
+	r.policy = &policy{connection: c, forecast: c.server.forecasts.StartSession(c.binding.Protocol, c.getDescriptor().SlotCost)}
 	history.HandleSpill = r.recycleEntryLocked
 	return r
 }
@@ -115,13 +115,13 @@ func (r *relay) createMachineLocked() {
 		Policy:             r.policy,
 		Transcript:         r.transcript,
 		Returning:          c.visit.lease != nil,
-		HasDeltas:          hasDeltas(c.binding.Protocol),
+		HasDeltas:          c.getDescriptor().HasDeltas,
 		VisitTimeout:       c.getVisitTimeout(),
 		Retention:          c.sharesMachine(),
 		Visit:              (*effects)(r),
 		Pacing:             !deployment.Sessions.DisablePacing,
 		Reservation:        c.settings.allowsReservation,
-		UnsupportedTimeout: getUnsupportedTimeout(c.binding.Protocol),
+		UnsupportedTimeout: c.getDescriptor().UnsupportedTimeout,
 		FollowerDebt:       deployment.Sessions.FollowerDebt,
 	}
 	if c.settings.rules.HasRiskyRules(c.binding.Protocol) {

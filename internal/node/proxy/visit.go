@@ -12,7 +12,6 @@ import (
 	"decoysplice/internal/link/witness"
 	"decoysplice/internal/node/proxy/pool"
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/protocol/smtp"
 	"decoysplice/internal/visit"
 )
 
@@ -90,7 +89,7 @@ func (c *connection) getVisitTimeout() time.Duration {
 
 // sharesMachine is false for SMTP, whose connections cannot read each other's writes.
 func (c *connection) sharesMachine() bool {
-	return c.settings.deployment.ReturnTTL > 0 && c.binding.Protocol != smtp.Name && !c.isDormant.Load()
+	return c.settings.deployment.ReturnTTL > 0 && c.getDescriptor().VisitEntry != protocol.EntersNever && !c.isDormant.Load()
 }
 
 // joinVisit contacts the visit's owners without waiting for them.

@@ -6,19 +6,12 @@ import (
 	"time"
 
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/protocol/modbus"
-	"decoysplice/internal/protocol/s7comm"
 	"decoysplice/internal/session"
 	"decoysplice/internal/visit"
 )
 
 // logBatchSize is the size from which the entries of a read of the log wait for the next one.
 const logBatchSize = 1 << 20
-
-// hasDeltas reports whether the bundled emulator of a protocol confirms writes.
-func hasDeltas(protocolName string) bool {
-	return protocolName == "ssh" || protocolName == modbus.Name || protocolName == s7comm.Name
-}
 
 // GetStatus implements session.Visit.
 func (e *effects) GetStatus() session.VisitStatus {

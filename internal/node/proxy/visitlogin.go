@@ -45,7 +45,7 @@ func (c *connection) refuseLogin(cause error) {
 // QueryAccount implements protocol.Authenticator.
 func (c *connection) QueryAccount(query protocol.AccountQuery) (account protocol.StoredAccount) {
 	// The second query waits for a host whose fault has interrupted the first.
-	canRepeat := c.binding.Protocol == "ssh"
+	canRepeat := c.binding.Protocol == shell.Protocol
 	for mustWait := false; c.sharesMachine() && c.visit.loginErr == nil; mustWait = true {
 		state, err := c.findAccountSlot(mustWait)
 		if err != nil {

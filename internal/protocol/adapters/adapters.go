@@ -1,8 +1,7 @@
-// Package adapters is the table of protocol adapters.
+// Package adapters is the registry of protocols.
 package adapters
 
 import (
-	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/generic"
 	"decoysplice/internal/protocol/modbus"
@@ -13,22 +12,42 @@ import (
 	"decoysplice/internal/protocol/ssh"
 )
 
-// A verifier holds its adapter. Those that are pointers are externals instead.
-func init() {
-	snapshot.Register(modbus.Adapter{}, mysql.Adapter{}, postgres.Adapter{}, generic.Raw{}, s7comm.Adapter{}, smtp.Adapter{})
+var builtinDescriptors = []*protocol.Descriptor{
+	ssh.Descriptor.FillDefaults(),
+	smtp.Descriptor.FillDefaults(),
+	postgres.Descriptor.FillDefaults(),
+	mysql.Descriptor.FillDefaults(),
+	modbus.Descriptor.FillDefaults(),
+	s7comm.Descriptor.FillDefaults(),
+	generic.RawDescriptor.FillDefaults(),
+}
+
+var genericDescriptor = protocol.Descriptor{}.FillDefaults()
+
+// ListNames returns the names of the built-in protocols.
+func ListNames() (names []string) {
+	for _, descriptor := range builtinDescriptors {
+		names = append(names, descriptor.Name)
+	}
+	return names
+}
+
+// GetDescriptor returns the descriptor of a built-in protocol, and for any other name one with only defaults.
+func GetDescriptor(name string) *protocol.Descriptor {
+	for _, descriptor := range builtinDescriptors {
+		if descriptor.Name == name {
+			return descriptor
+		}
+	}
+	return genericDescriptor
 }
 
 // New returns the built-in adapters and one generic adapter for each of
 // framings, by protocol name. Each framing must have passed Validate.
 func New(framings map[string]generic.Framing) map[string]protocol.Adapter {
-	adapters := map[string]protocol.Adapter{
-		"modbus":   modbus.Adapter{},
-		"mysql":    mysql.Adapter{},
-		"postgres": postgres.Adapter{},
-		"raw":      generic.Raw{},
-		"s7comm":   s7comm.Adapter{},
-		"smtp":     smtp.Adapter{},
-		"ssh":      ssh.New(),
+	adapters := map[string]protocol.Adapter{}
+	for _, descriptor := range builtinDescriptors {
+		adapters[descriptor.Name] = descriptor.NewAdapter()
 	}
 	for name, framing := range framings {
 		adapters[name] = generic.New(framing)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 
+	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/wire"
 )
@@ -11,6 +12,11 @@ import (
 // Raw is the adapter of an unknown protocol. Both directions are KindRaw
 // messages, so a session is captured and relayed but stays on its first decoy.
 type Raw struct{}
+
+func init() { snapshot.Register(Raw{}) }
+
+// RawDescriptor describes the protocol of Raw.
+var RawDescriptor = protocol.Descriptor{Name: "raw", NewAdapter: func() protocol.Adapter { return Raw{} }}
 
 // Accept implements protocol.Adapter.
 func (Raw) Accept(_ context.Context, socket net.Conn, _ protocol.Host) (protocol.Conn, protocol.Login, error) {

@@ -31,6 +31,9 @@ import (
 	"decoysplice/internal/protocol"
 )
 
+// Protocol is the protocol.Binding.Protocol of every session that has these messages, whichever adapter emits them.
+const Protocol = "ssh"
+
 // Message kinds, with the contents of Data.
 const (
 	// KindSetup carries a JSON Setup.

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	protocolName      = "ssh"
+	protocolName      = shell.Protocol
 	decoyLoginTimeout = 30 * time.Second
 )
 

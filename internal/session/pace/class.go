@@ -32,7 +32,7 @@ const (
 // terms that add to the group's latency, separated by spaces.
 func Classify(protocolName string, input protocol.Message) string {
 	command := input.Command[:min(len(input.Command), scannedByteLimit)]
-	if protocolName != "ssh" {
+	if protocolName != shell.Protocol {
 		return strings.TrimSpace("kind-" + strconv.Itoa(int(input.Kind)) + " " + extractVerb(command))
 	}
 	const sftpInit = 1

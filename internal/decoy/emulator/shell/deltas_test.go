@@ -13,7 +13,6 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/sftpserver"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
-	"decoysplice/internal/session/refusal"
 )
 
 func containsText(text string) func(probe.Reply) bool {
@@ -266,7 +265,7 @@ func TestReplayRepeatsAFullDisk(t *testing.T) {
 		t.Fatalf("the reply %v is no refusal", expected)
 	}
 	input := protocol.Message{Kind: shell.KindExec, Flags: protocol.Submit, Data: []byte(command), Command: command}
-	actual := pair.full.RunCommand(string(refusal.BuildSubstitutes("ssh", []protocol.Message{input}, expected[index])[0].Data))
+	actual := pair.full.RunCommand(string(shell.BuildSubstitutes([]protocol.Message{input}, expected[index])[0].Data))
 	for _, kind := range []protocol.Kind{shell.KindData, shell.KindStderr, shell.KindExitStatus} {
 		if actual.GetText(kind) != expected.GetText(kind) {
 			t.Errorf("the output of kind %d is %q on the slot, expected %q", kind, actual.GetText(kind), expected.GetText(kind))

@@ -15,25 +15,12 @@ var compoundContexts = [][2]string{
 	{"", "\n:\ndone"}, {"", "\ndo :\ndone"}, {"while :\n", "\n:\ndone"}, {"while :; do :\n", ""},
 }
 
-// IsReadOnly reports whether input is known to change nothing that another
-// connection can read, whatever the state of the machine.
-func IsReadOnly(protocolName string, input protocol.Message) bool {
-	switch {
-	case input.Kind < protocol.FirstKind && !input.Has(protocol.Submit):
-		return input.Kind != protocol.KindRaw
-	case protocolName == "postgres" || protocolName == "mysql":
-		return isDescribedByCommand(protocolName, input) && (!input.Has(protocol.Submit) || isReadOnlySQL(input.Command))
-	case protocolName == "ssh" && input.Kind == shell.KindSFTP:
+// IsReadOnly implements protocol.Descriptor.IsReadOnlyRequest.
+func IsReadOnly(input protocol.Message) bool {
+	if input.Kind == shell.KindSFTP {
 		return shell.IsSFTPReadOnly(input.Data)
-	case !input.Has(protocol.Submit):
-		return true
-	case protocolName == "ssh":
-		return input.Kind == shell.KindSubsystem || isReadOnlyLine(input.Command)
-	case protocolName == "modbus":
-		return modbusReader.MatchString(input.Command)
-	default:
-		return protocolName == "s7comm" && s7Reader.MatchString(input.Command)
 	}
+	return !input.Has(protocol.Submit) || input.Kind == shell.KindSubsystem || isReadOnlyLine(input.Command)
 }
 
 // processObserver matches what shows other processes, takes a process id or a random value, or waits.

@@ -1,4 +1,4 @@
-package determinism
+package adapters
 
 import (
 	"strings"
@@ -12,7 +12,7 @@ import (
 func checkCommands(t *testing.T, protocolName string, expected bool, commands ...string) {
 	t.Helper()
 	for _, command := range commands {
-		if IsDeterministic(protocolName, protocol.Message{Kind: shell.KindExec, Flags: protocol.Submit, Command: command}) != expected {
+		if GetDescriptor(protocolName).IsDeterministic(protocol.Message{Kind: shell.KindExec, Flags: protocol.Submit, Command: command}) != expected {
 			t.Errorf("IsDeterministic(%q, %q) is %t", protocolName, command, !expected)
 		}
 	}
@@ -38,11 +38,11 @@ func TestSQLStatements(t *testing.T) {
 
 func TestInterruptsAndUnknownProtocols(t *testing.T) {
 	for _, input := range []protocol.Message{{Kind: shell.KindSignal}, {Kind: shell.KindData, Flags: protocol.Interactive, Data: []byte{3}}} {
-		if IsDeterministic("ssh", input) {
+		if GetDescriptor("ssh").IsDeterministic(input) {
 			t.Errorf("%+v counts as deterministic", input)
 		}
 	}
-	checkCommands(t, "telnet", false, "id")
+	checkCommands(t, "enip", false, "id")
 }
 
 func TestHiddenVolatileValues(t *testing.T) {
@@ -55,7 +55,7 @@ func TestHiddenVolatileValues(t *testing.T) {
 
 func TestJobDurations(t *testing.T) {
 	for command, expected := range map[string]time.Duration{"sleep 1 &": time.Second, "sleep 1& sleep 2.5 >/dev/null 2>&1 & id": 2500 * time.Millisecond, "sleep 1 && id": 0} {
-		if actual := GetJobDuration("ssh", protocol.Message{Command: command}); actual != expected {
+		if actual := GetDescriptor("ssh").GetJobDuration(protocol.Message{Command: command}); actual != expected {
 			t.Errorf("GetJobDuration(%q) is %s, expected %s", command, actual, expected)
 		}
 	}
@@ -67,7 +67,7 @@ func TestNamedPaths(t *testing.T) {
 		if strings.HasPrefix(command, "sftp") {
 			input.Kind = shell.KindSFTP
 		}
-		if actual := strings.Join(ListPaths(input), " "); actual != expected {
+		if actual := strings.Join(GetDescriptor("ssh").ListPaths(input), " "); actual != expected {
 			t.Errorf("ListPaths(%q) is %q, expected %q", command, actual, expected)
 		}
 	}

@@ -1,3 +1,6 @@
+// Package determinism recognizes the shell inputs whose effect on a full machine a
+// replay restores. It is a list of what is known: any other input may leave state
+// that no reply shows, such as a background job or a stored clock value.
 package determinism
 
 import (
@@ -28,7 +31,8 @@ var (
 	hookPath = regexp.MustCompile(`bashrc|profile|ld\.so|\b(s?bin|lib\w*)\b`)
 )
 
-func isDeterministicShellInput(input protocol.Message) bool {
+// IsDeterministic implements protocol.Descriptor.IsDeterministic.
+func IsDeterministic(input protocol.Message) bool {
 	switch {
 	case input.Kind == shell.KindSignal:
 		return false

@@ -1,4 +1,4 @@
-package determinism
+package adapters
 
 import (
 	"testing"
@@ -13,7 +13,7 @@ import (
 func checkReadOnly(t *testing.T, protocolName string, expected bool, commands ...string) {
 	t.Helper()
 	for _, command := range commands {
-		if IsReadOnly(protocolName, protocol.Message{Kind: shell.KindExec, Flags: protocol.Submit, Command: command}) != expected {
+		if GetDescriptor(protocolName).IsReadOnly(protocol.Message{Kind: shell.KindExec, Flags: protocol.Submit, Command: command}) != expected {
 			t.Errorf("IsReadOnly(%q, %q) is %t", protocolName, command, !expected)
 		}
 	}
@@ -45,7 +45,7 @@ func TestRequestsWithoutTheirWholeCommandAreUnknown(t *testing.T) {
 		"mysql":    {fragment, {Kind: mysql.KindCommand, Flags: protocol.Submit, Data: mysql.EncodePacket(0, []byte{0x08})}},
 	} {
 		for _, input := range inputs {
-			if IsDeterministic(protocolName, input) || IsReadOnly(protocolName, input) {
+			if GetDescriptor(protocolName).IsDeterministic(input) || GetDescriptor(protocolName).IsReadOnly(input) {
 				t.Errorf("the %s input %+v counts as known", protocolName, input)
 			}
 		}
@@ -58,7 +58,7 @@ func TestIndependentCommandsNeitherWriteNorSeeOtherProcesses(t *testing.T) {
 		"echo a > f": false, "mktemp": false, "ps aux": false, "echo $$": false, "echo $PPID": false, "ls /proc": false, "cat /proc/*/comm": false,
 		"cat /proc/self/stat": false, "cat /proc/loadavg": false, "sleep 1": false, "bash": false, "./payload": false,
 	} {
-		if actual := IsIndependent(protocol.Message{Kind: shell.KindExec, Flags: protocol.Submit, Command: command}); actual != expected {
+		if actual := GetDescriptor("ssh").IsIndependent(protocol.Message{Kind: shell.KindExec, Flags: protocol.Submit, Command: command}); actual != expected {
 			t.Errorf("IsIndependent(%q) is %t", command, actual)
 		}
 	}

@@ -1,17 +1,13 @@
-package determinism
+package sqlwire
 
 import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/protocol/mysql"
-	"decoysplice/internal/protocol/postgres"
-	"decoysplice/internal/protocol/sqlwire"
 )
-
-const mysqlCommandStatistics, mysqlCommandSetOption = 0x09, 0x1b
 
 var (
 	// sqlQuoted matches a string or a quoted name. Their other forms contain one of sqlUnknownText.
@@ -37,27 +33,20 @@ var (
 		upper lower length concat coalesce version database current_database user now uuid gen_random_uuid rand random
 		connection_id pg_backend_pid current_user current_schema current_setting schema session_user system_user
 		inet_server_addr inet_server_port inet_client_addr pg_is_in_recovery pg_postmaster_start_time pg_sleep`)
-	knownMySQLCommands = []uint64{
-		mysql.CommandQuit, mysql.CommandInitDatabase, mysql.CommandQuery, mysql.CommandFieldList, mysqlCommandStatistics, mysql.CommandProcessInfo,
-		mysql.CommandPing, mysql.CommandChangeUser, mysql.CommandPrepare, mysql.CommandExecute, mysql.CommandSendLongData, mysql.CommandCloseStatement,
-		mysql.CommandResetStatement, mysqlCommandSetOption, mysql.CommandFetch, mysql.CommandResetConnection, mysql.CommandBulkExecute,
-	}
 )
 
-// isDescribedByCommand reports whether input runs nothing but its Command. That of a
-// fragmented frame is only a prefix, and some requests have none.
-func isDescribedByCommand(protocolName string, input protocol.Message) bool {
-	switch {
-	case input.Kind == sqlwire.KindFirstFragment:
-		return false
-	case protocolName == "postgres" && input.Kind == postgres.KindFrame:
-		frameType, _ := postgres.OpenFrame(input.Data)
-		return frameType != postgres.TypeFunctionCall
-	case protocolName == "mysql" && input.Kind == mysql.KindCommand:
-		return slices.Contains(knownMySQLCommands, mysql.OpenPacket(input.Data).ReadUint(1))
-	default:
-		return true
+// CompleteDescriptor returns descriptor with what all databases share. hasCompleteCommand
+// reports whether an input that is not fragmented runs nothing but its Command.
+func CompleteDescriptor(hasCompleteCommand func(protocol.Message) bool, descriptor protocol.Descriptor) protocol.Descriptor {
+	// A client cancels a query on a second connection, and only the first one's proxy can translate the identifier.
+	descriptor.HashesAddressesOnly = true
+	descriptor.SlotCost = 50 * time.Millisecond // Each slot has a server.
+	isDescribed := func(input protocol.Message) bool { return input.Kind != KindFirstFragment && hasCompleteCommand(input) }
+	descriptor.IsDeterministic = func(input protocol.Message) bool { return isDescribed(input) && isDeterministicSQL(input.Command) }
+	descriptor.IsReadOnlyRequest = func(input protocol.Message) bool {
+		return isDescribed(input) && (!input.Has(protocol.Submit) || isReadOnlySQL(input.Command))
 	}
+	return descriptor
 }
 
 // isDeterministicSQL accepts statements that only read, or that write no volatile value.

@@ -11,10 +11,7 @@ import (
 var sleepJob = regexp.MustCompile(`\bsleep +([\d.]+)s?(?: *(?:\d?>|&>) *(?:&\d|/dev/null))* *&(?:[^&>]|$)`)
 
 // GetJobDuration returns how long the longest background job of input runs, if that is known.
-func GetJobDuration(protocolName string, input protocol.Message) (longest time.Duration) {
-	if protocolName != "ssh" {
-		return 0
-	}
+func GetJobDuration(input protocol.Message) (longest time.Duration) {
 	for _, match := range sleepJob.FindAllStringSubmatch(input.Command, -1) {
 		duration, _ := time.ParseDuration(match[1] + "s") // sleep fails at once for a malformed number.
 		longest = max(longest, duration)
