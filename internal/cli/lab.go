@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -61,13 +62,13 @@ func newLabStatusCommand(directory *string) *cobra.Command {
 		if *asJSON {
 			return json.NewEncoder(output).Encode(status)
 		}
-		rows := [][]any{{"NODE", "ROLE", "ADDRESS", "MACHINE", "PID"}}
+		rows := [][]any{{"NODE", "ROLE", "ADDRESS", "MACHINE", "PID", "CELL"}}
 		for _, node := range status.Nodes {
 			var pid any = "-"
 			if node.PID != 0 {
 				pid = node.PID
 			}
-			rows = append(rows, []any{node.Name, node.Role, node.Address, node.Machine, pid})
+			rows = append(rows, []any{node.Name, node.Role, node.Address, node.Machine, pid, cmp.Or(node.Cell, "-")})
 		}
 		return printTables(output, tabulateServices(status.Services), rows)
 	}

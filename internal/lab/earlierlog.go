@@ -29,9 +29,9 @@ func countCaptures(captures []config.Capture) (count int) {
 func checkLogIsKept(earlier []config.Capture, deployment *config.Deployment, hasSeveralHosts bool) error {
 	for _, node := range earlier {
 		successor, err := config.Find(deployment.Captures, node.Name)
-		isKept := err == nil && successor.Directory == node.Directory && (!hasSeveralHosts || successor.Machine == node.Machine)
+		isKept := err == nil && successor.Directory == node.Directory && successor.Cell == node.Cell && (!hasSeveralHosts || successor.Machine == node.Machine)
 		if !isKept && fileExists(node.Directory) {
-			return fmt.Errorf("the new lab would lose the capture log in %s: keep %s on its machine, or choose another directory", node.Directory, node.Name)
+			return fmt.Errorf("the new lab would lose the capture log in %s: keep %s on its machine and in its cell, or choose another directory", node.Directory, node.Name)
 		}
 	}
 	return nil

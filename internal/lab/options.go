@@ -32,12 +32,14 @@ type Options struct {
 	// StartTimeout limits the start of the lab, and of each of its virtual machines.
 	StartTimeout time.Duration
 
+	// CellCount divides the proxies, capture nodes, agents and cheap decoys.
+	CellCount    int
 	SwitchCount  int
 	ProxyCount   int
 	CaptureCount int
 	AgentCount   int
 	// CheapCounts holds the number of cheap decoys by protocol. The default is 3
-	// for each protocol that this machine can serve.
+	// in each cell for each protocol that this machine can serve.
 	CheapCounts      map[string]int
 	FullCount        int
 	FullSessionLimit int
@@ -122,6 +124,7 @@ func (o Options) applyDefaults() Options {
 	if len(o.Hosts) == 0 {
 		o.Hosts = []Host{{}}
 	}
+	o = o.applyCellDefaults()
 	o.SwitchCount = cmp.Or(o.SwitchCount, 1)
 	o.ProxyCount = cmp.Or(o.ProxyCount, max(2, o.countHosts(pki.RoleProxy)))
 	o.CaptureCount = cmp.Or(o.CaptureCount, max(3, o.countHosts(pki.RoleCapture)))
@@ -131,7 +134,7 @@ func (o Options) applyDefaults() Options {
 	if len(o.CheapCounts) == 0 {
 		o.CheapCounts = map[string]int{}
 		for _, protocol := range ListAvailableProtocols() {
-			o.CheapCounts[protocol] = 3
+			o.CheapCounts[protocol] = minCheapHostCount * o.CellCount
 		}
 	}
 	o.CheapCounts = maps.Clone(o.CheapCounts)
@@ -172,7 +175,7 @@ func (o Options) validate() error {
 			return fmt.Errorf("unknown protocol %q, expected one of %q", protocol, slices.Sorted(maps.Keys(serviceTemplates)))
 		}
 	}
-	return o.validateHosts()
+	return cmp.Or(o.validateHosts(), o.validateCells())
 }
 
 func (o Options) validateHosts() error {

@@ -29,8 +29,10 @@ type Node struct {
 	// Role is the subcommand that the process runs.
 	Role string `json:"role"`
 	// PID is 0 if the process is not running or runs on another host.
-	PID       int        `json:"pid"`
-	Machine   string     `json:"machine"`
+	PID     int    `json:"pid"`
+	Machine string `json:"machine"`
+	// Cell is empty for a node that serves all cells.
+	Cell      string     `json:"cell"`
 	HostIndex int        `json:"host_index"`
 	Address   netip.Addr `json:"address"`
 
@@ -131,10 +133,10 @@ func (p *planner) addTrustedNodes() {
 	for index := range controllerCount {
 		d.Controllers = append(d.Controllers, config.Controller{Node: p.placeNode(pki.RoleController, index)})
 	}
-	for index := range p.options.AgentCount {
+	for index := range p.options.AgentCount + p.options.countSharedAgents() {
 		d.Agents = append(d.Agents, config.Agent{Node: p.placeNode(pki.RoleAgent, index), Socket: formatName("agent", index) + ".sock"})
 	}
-	p.agents = p.topology.Nodes[len(p.topology.Nodes)-p.options.AgentCount:]
+	p.agents = p.topology.Nodes[len(p.topology.Nodes)-len(d.Agents):]
 }
 
 func (p *planner) placeNode(role pki.Role, index int) config.Node {
@@ -147,16 +149,21 @@ func (p *planner) placeNode(role pki.Role, index int) config.Node {
 		Address: offsetAddress(managementPrefix.Addr(), len(p.topology.Nodes)+1),
 	}
 	p.nextHostIndex++
-	switch {
-	case len(hosts) > 1:
-		node.Machine = hosts[node.HostIndex].Address
-	case role == pki.RoleProxy || role == pki.RoleCapture || role == pki.RoleAgent:
-		node.Machine = formatName("front", index) // as in the recommended layout
-	default:
-		node.Machine = node.Name
+	settings := config.Node{Name: node.Name, Machine: hosts[node.HostIndex].Address, Address: netip.AddrPortFrom(node.Address, nodePort)}
+	if len(hosts) == 1 {
+		settings.Machine = node.Name
+	}
+	if slices.Contains(cellRoles, role) {
+		settings.Cell, settings.Machine = p.options.placeInCell(role, index, node.HostIndex)
+	}
+	if node.Machine = settings.Machine; settings.Cell != config.SharedCell {
+		node.Cell = settings.Cell
+	}
+	if p.options.CellCount == 1 {
+		settings.Cell = ""
 	}
 	p.topology.Nodes = append(p.topology.Nodes, node)
-	return config.Node{Name: node.Name, Machine: node.Machine, Address: netip.AddrPortFrom(node.Address, nodePort)}
+	return settings
 }
 
 // addCheapDecoys gives each cheap decoy one public address of each family.
@@ -227,16 +234,6 @@ func (p *planner) addAttachedHosts() {
 	}
 }
 
-// listAgentIndexes returns the agents whose hosts run decoys of tier.
-func (p *planner) listAgentIndexes(tier protocol.Tier) (indexes []int) {
-	for index, agent := range p.agents {
-		if p.options.Hosts[agent.HostIndex].allowsTier(tier) {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes
-}
-
 // addDecoyHost gives host a link to the next agent.
 func (p *planner) addDecoyHost(host config.DecoyHost, program *Program) {
 	agentIndexes := p.listAgentIndexes(host.Decoys[0].Tier)
@@ -245,7 +242,7 @@ func (p *planner) addDecoyHost(host config.DecoyHost, program *Program) {
 	_, host.Address = getLinkAddresses(decoyLinkBase, p.decoyHostCount)
 	host.Interface = fmt.Sprint(config.DecoyInterfacePrefix, p.decoyHostCount)
 	node := Node{
-		Name: host.Name, Role: RoleDecoy, Machine: agent.Machine, HostIndex: agent.HostIndex,
+		Name: host.Name, Role: RoleDecoy, Machine: agent.Machine, Cell: agent.Cell, HostIndex: agent.HostIndex,
 		Address: host.Address, Tier: host.Decoys[0].Tier, Agent: agent.Name, Interface: host.Interface, Program: program, IsGuest: host.GetVM().QEMU != nil,
 	}
 	for _, member := range host.Decoys {

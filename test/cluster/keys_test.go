@@ -68,6 +68,7 @@ var keyChanges = []keyChange{
 	{"proxies.weight", "3", applied},
 	{"proxies.machine", "rack", needsRestart},
 	{"proxies.address", "10.99.1.1:7400", refused},
+	{"captures.cell", "cell-2", refused},
 	{"captures.machine", "rack", refused},
 	{"captures.address", "10.99.1.1:7400", refused},
 	{"captures.directory", "elsewhere", needsRestart},
@@ -75,6 +76,7 @@ var keyChanges = []keyChange{
 	{"captures.repair_mib_per_second", "9", applied},
 	{"captures.scrub_mib_per_second", "9", applied},
 	{"captures.slowdown_free_mib", "9", applied},
+	{"agents.cell", "cell-1", applied}, // the default
 	{"agents.machine", "rack", applied},
 	{"agents.address", "10.99.1.1:7400", refused},
 	{"agents.directory", "elsewhere", needsRestart},

@@ -33,6 +33,8 @@ func addPrepareFlags(command *cobra.Command) *prepareFlags {
 	flags.StringSliceVar(&p.protocols, "protocols", nil, "skip the scripts of other protocols, which makes the run invalid")
 	flags.IntVar(&p.randomFaultCount, "random-faults", 0, "replace the workload's faults with this number of random ones")
 	flags.Uint64Var(&p.settings.Overrides.FaultSeed, "fault-seed", 0, "seed of --random-faults")
+	flags.IntVar(&p.lab.CellCount, "cells", 0, "number of cells (default 1)")
+	flags.IntVar(&p.lab.AgentCount, "agents", 0, "number of agents (default 1 per host, at least 2)")
 	flags.IntVar(&p.lab.ProxyCount, "proxies", 0, "number of proxies (default 1 per 2,000 sessions or per host, at least 2)")
 	flags.IntVar(&p.lab.CaptureCount, "captures", 0, "number of capture nodes (default 1 per host, at least 3)")
 	flags.DurationVar(&p.settings.HoldTimeout, "hold-timeout", 0, "replace the time for which a trigger waits for the full machine")

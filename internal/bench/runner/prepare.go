@@ -84,7 +84,7 @@ func Prepare(ctx context.Context, directory, workloadPath string, settings histo
 	const minimumProxyCount = 2
 	options.Directory = filepath.Join(directory, LabDirectoryName)
 	if len(options.Hosts) == 0 {
-		options.ProxyCount = cmp.Or(options.ProxyCount, max(int(math.Ceil(w.Sessions.GetMaximum()/sessionsPerProxy)), minimumProxyCount))
+		options.ProxyCount = cmp.Or(options.ProxyCount, max(int(math.Ceil(w.Sessions.GetMaximum()/sessionsPerProxy)), minimumProxyCount*max(options.CellCount, 1)))
 	}
 	options.CheapCounts, options.FullCount, options.FullSessionLimit = w.Decoys.Cheap, w.Decoys.Full, w.Decoys.FullSessionLimit
 	options.Rules, options.Sessions.DisablePacing, options.Sessions.FollowerDebt = encodedRules, !settings.Pacing, settings.FollowerDebt

@@ -15,14 +15,14 @@ type Capture struct {
 
 func (c *Capture) validate(validator) {}
 
-// validateCaptureMachines rejects a deployment that could never make a record
+// validateCaptureMachines rejects a cell that could never make a record
 // durable.
-func (d *Deployment) validateCaptureMachines(v validator) {
+func (d *Deployment) validateCaptureMachines(v validator, cellName string) {
 	machines := map[string]bool{}
 	for _, capture := range d.Captures {
 		machines[capture.Machine] = true
 	}
-	if len(machines) == 1 {
-		v.reportf("captures are on 1 machine, expected at least 2: every record is stored on two machines")
+	if len(machines) < 2 {
+		v.reportf("captures are on %d machine, expected at least 2: every record is stored on two machines of cell %q", len(machines), cellName)
 	}
 }

@@ -31,6 +31,9 @@ type Node struct {
 	Name string `yaml:"name"`
 	// Machine identifies the failure domain. It defaults to the IP address.
 	Machine string `yaml:"machine,omitempty"`
+	// Cell names the group of proxies, capture nodes and agents that serves a session.
+	// It defaults to DefaultCell, and is empty for a controller or a switch.
+	Cell string `yaml:"cell,omitempty"`
 	// Address is where the node listens and where the others reach it.
 	Address netip.AddrPort `yaml:"address"`
 	// MetricsPort serves metrics, health checks and profiles. It defaults to the
@@ -122,7 +125,7 @@ func (d *Deployment) validateNodes(v validator) {
 		registry.reserveAddress(v.selectPath("controllers", index, "peer_port"), controller.PeerAddress(), controller.Name)
 	}
 	d.validateTunnelEndpoints(v)
-	d.validateCaptureMachines(v.selectPath("captures"))
+	d.validateCells(v)
 	if !v.skipsDecoys {
 		d.validateDecoys(v.selectPath("agents"))
 	}
@@ -150,6 +153,7 @@ func (r nodeRegistry) validateNode(v validator, node *Node) {
 		v.selectPath("name").reportf("name %q belongs to another node", node.Name)
 	}
 	r.names[node.Name] = true
+	node.validateCell(v.selectPath("cell"))
 
 	ip := node.Address.Addr()
 	if !ip.IsValid() || ip.IsUnspecified() || node.Address.Port() == 0 {

@@ -52,7 +52,8 @@ func (c Change) BuildSettings(current Settings, previous *config.Deployment, now
 		return Settings{}, fmt.Errorf("the compressed inventory and files and the rules have %d bytes, expected at most %d", size, maxSettingsSize)
 	}
 	_, filesErr := next.OpenFiles(deployment)
-	if err := errors.Join(filesErr, validateRules("rules", next.Rules, deployment), validateControllerChange(previous, deployment), current.validateOwnerChange(previous, deployment, c.UnusedOwners, now)); err != nil {
+	if err := errors.Join(filesErr, validateRules("rules", next.Rules, deployment), validateControllerChange(previous, deployment),
+		validateCellChange(previous, deployment), current.validateOwnerChange(previous, deployment, c.UnusedOwners, now)); err != nil {
 		return Settings{}, err
 	}
 	next.FormerOwners = current.extendFormerOwners(previous, deployment, now)
