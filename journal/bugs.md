@@ -51,11 +51,11 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [overload-1](bugs/overload-1.md) | an admitted upload hangs on an overloaded machine |  |
 | [reservation-1](bugs/reservation-1.md) | a login waits 10 s for a connection of a killed proxy |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
-| [drain-download-1](bugs/drain-download-1.md) | a stalled download ended after a drain had moved it |  |
 | [slot-start-1](bugs/slot-start-1.md) | handoffs time out while the kernel's network lock is contended |  |
 | [spec-19](bugs/spec-19.md) | the overlay cannot rename a directory of the image |  |
-| [takeover-1](bugs/takeover-1.md) | a session is reset just after its login was confirmed |  |
-| [takeover-2](bugs/takeover-2.md) | a session whose successor died at once has no end |  |
+| [login-loss](bugs/login-loss.md) | a session is reset just after its login was confirmed |  |
+| [successor-death](bugs/successor-death.md) | a session whose successor died at once has no end |  |
+| [paused-handshake](bugs/paused-handshake.md) | a connection without a login waits for its paused proxy |  |
 
 ## No promise broken, or no fix possible
 
@@ -189,6 +189,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [credits-5](bugs/credits-5.md) | a write whose long output is cut off loses the visit |  |
 | [credits-6](bugs/credits-6.md) | a key that forces `internal-sftp` with arguments gets no SFTP |  |
 | [credits-7](bugs/credits-7.md) | psycopg's pipeline hangs over TLS |  |
+| [drain-download-1](bugs/drain-download-1.md) | a stalled download ended after a drain had moved it |  |
 | [drivers-1](bugs/drivers-1.md) | an upload on stdin is named after the command's first redirection |  |
 | [drivers-2](bugs/drivers-2.md) | a handoff changes the node and clock sequence of MariaDB's `uuid()` |  |
 | [drivers-3](bugs/drivers-3.md) | `backend_start` is the time of the replay, not of the login |  |
@@ -512,7 +513,6 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [stress-9](bugs/stress-9.md) | long typed lines stop all checkpoints of a proxy |  |
 | [takeover-1](bugs/takeover-1.md) | a copy of a lost transcript replaces the visit's slot | history-2, visits-15 |
 | [takeover-2](bugs/takeover-2.md) | a switch that returns from a partition ends healthy sessions |  |
-| [takeover-4](bugs/takeover-4.md) | a connection without a login waits for its paused proxy |  |
 | [takeover-3](bugs/takeover-3.md) | a partitioned former owner rolled a visit back |  |
 | [takeover-4](bugs/takeover-4.md) | a handed-off session that was taken over has no failover |  |
 | [takeover-5](bugs/takeover-5.md) | after the loss of a switch, clients that wait for output hang |  |

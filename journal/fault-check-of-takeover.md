@@ -10,13 +10,13 @@ Seven runs had 53 faults of 0.3 to 5 s: kills, pauses, flapping, partitions, one
 | No input runs twice or vanishes | 3,818 scripts compared each reply with their confirmed writes. 2,217 were short SMTP sessions | No violation |
 | No byte has two values | A packet capture of 5,609 flows, with 2,137 overlapping segments | No violation |
 | A closed session does not resume | The same capture | Two SMTP flows got data after a reset, 6 and 27 s after they closed while their proxy was cut off from a switch. Both had ended with `QUIT`; it looks like a closed socket's retransmission |
-| The log has what clients sent | `export wire` of 590 connections (32 MB), except for the last 200 bytes, and 19 transcripts of 60 appends | No difference. [takeover-2](bugs/takeover-2.md) |
+| The log has what clients sent | `export wire` of 590 connections (32 MB), except for the last 200 bytes, and 19 transcripts of 60 appends | No difference. [successor-death](bugs/successor-death.md) |
 | A session survives in any state | 70 sessions through a kill, in 15 states such as a partial packet, a zero window, compression or a 12 MiB transcript | All continued |
-| A logged-in session survives | The 53 faults, and 3,117 logins through six kills | [takeover-1](bugs/takeover-1.md). Two ended with both proxies, and a half-closed one with its own, as documented |
+| A logged-in session survives | The 53 faults, and 3,117 logins through six kills | [login-loss](bugs/login-loss.md). Two ended with both proxies, and a half-closed one with its own, as documented |
 | No client hangs | Timeouts of 20 to 25 s | [takeover-3](bugs/takeover-3.md), fixed |
 
 In one run, 18 scripts got an error for lack of resources. The three that were examined had reached the hold timeout of a handoff. The lab had ten minutes of retained visits and the load average was 120. The cause was not established.
 
-With the fix, a default lab had a pause of 40 s, which showed [takeover-4](bugs/takeover-4.md), and six more faults. All 169 scripts of those six passed, and the Cowrie export had the commands of all 17 that were compared.
+With the fix, a default lab had a pause of 40 s, which showed [paused-handshake](bugs/paused-handshake.md), and six more faults. All 169 scripts of those six passed, and the Cowrie export had the commands of all 17 that were compared.
 
 The bound of 250 ms for healthy proxies was not checked, since the machine was too busy. Neither were packet exports, OpenSSH as the client, or power loss.

@@ -1,12 +1,15 @@
 # drain-download-1: a stalled download ended after a drain had moved it
 
-State: open
+State: fixed
 
 - **Found by:** `TestDrainMovesEverySession/nfqueue`, once, in CI of 873b385 at a load average near 100 on 32 cores.
-- **Symptom:** the client of `factor 91; seq 2000000` on a full machine was not reading. Its session survived the first drain. In the second, it moved to a proxy that had been ready for 1.3 s,
-  and ended there about 25 ms after another session's move. The client printed 65,532 of 14,888,896 bytes. The other 17 sessions survived, and no node logged a related warning.
-- **Cause:** unknown. The close reason was only in the capture log, which the test did not print. It now prints the last events of every ended session.
-  The time fits a failure of `resumeLease`, or a reset by the client.
-- **Not reproduced by,** on later commits: about 20 runs of the test, four of them together on 4 cores and four with a delay beyond the lease grace period;
-  and four labs that each added 3 stalled downloads before each of at least 4 drains with a restart.
-- **Test:** none that is deterministic.
+- **Symptom:** the client of `factor 91; seq 2000000` was not reading. Its session ended about 25 ms after its second move, and the client printed 65,532 of 14,888,896 bytes.
+- **Cause:** a former owner closes its socket with a linger time of 0. The eBPF gate dropped the resulting reset, but the NFQUEUE gate relied on the switch for that. A successor waits only
+  100 ms for the other switches once one has answered its claim. A slower switch still forwarded the former owner's segments, so the client got the reset.
+  An idle session learns of that only from the window probe of a move. The failed run had two switches and NFQUEUE, but it logged no close reason, so this is inferred from the reproduction.
+- **Fix:** the gate discards all segments of an abandoned flow, with either filter.
+- **Other cases of its kind, found by reading:**
+  - The reset of a socket whose restore had failed was kept for the next attempt, which has the same sequence numbers. A restored flow now inherits no segment.
+  - A switch passed a reset without a socket if its question for the flow's owner had timed out, also after its own stall. It now needs the answer of each proxy that replies to probes.
+- **Wrong guesses:** a failure of `resumeLease`, and output that the decoy had not kept. About 20 plain reruns showed nothing, since both switches answered in time.
+- **Tests:** `TestFormerOwnerSendsNoResetThroughASlowSwitch`, which lost both sessions before the fix, `TestAbandonedFlowSendsNoReset` and `TestRestoredFlowDoesNotInheritAReset`.

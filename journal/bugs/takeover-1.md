@@ -1,9 +1,19 @@
-# takeover-1: a session is reset just after its login was confirmed
+# takeover-1: a copy of a lost transcript replaces the visit's slot
 
-State: open
+State: fixed
 
-- **Found by:** a model. 24 clients logged in and sent one command in a loop while proxies were killed six times. Of 3,117 confirmed logins, 2 were reset; a third was in another run. All three were returning visitors.
-- **Cause, by reading:** `runSession` starts commits only after `Accept` has sent the login's success and `enterVisit` has opened the visit's slot. The first checkpoint also needs the client's ACK of the handshake.
-  No command had been answered, so nothing was lost or repeated.
-- **Untried:** withhold the login's success until the first commit.
-- **Test:** none.
+Found by an independent tester (a model), as takeover-1, and again as history-2 and visits-15. After a takeover of a session with over 1 MiB
+of transcript, one more write gave the visit an empty machine.
+
+**Cause.** The copy did not check that the transcript was complete.
+
+**Fix.** A pinned transcript is never copied. A pinned session closes instead of confirming a write that its slot would lack. To avoid a pin
+without a fault, a session with a visit escalates at half of its transcript limit.
+
+**Cost.** After such a takeover, the session closes at its next write. If its writes had reached no slot, the visit is refused. Resuming the
+follower instead was not built.
+
+**Test.** `TestPinnedTranscriptIsNeverCopied`, `TestSessionWithoutTranscriptConfirmsNoFurtherWrite`,
+`TestVisitIsHandedOffBeforeItsTranscriptIsFull`.
+
+At first such a session also closed at a refusal, because it compared offsets of two transcripts (`TestSessionWithoutTranscriptDeliversARefusal`).
