@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
 )
@@ -80,4 +81,18 @@ func TestLateReportOfALossSparesReturnedSessions(t *testing.T) {
 	testenv.RequireNoError(t, c.Resume("switch-1"))
 	c.waitForLogLine("proxy-1", "taken_count=4")
 	requireReplies(t, clients)
+}
+
+// A successor does not wait for a slow switch, which forwards the former owner's segments until it has applied the claim.
+func TestFormerOwnerSendsNoResetThroughASlowSwitch(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{SwitchCount: 2, Sessions: config.Sessions{AckGate: config.GateNFQueue}})
+	c.routeThroughSwitch(1)
+	clients := c.startSilentClients(1)
+	testenv.RequireNoError(t, c.Pause("switch-1"))
+	c.RunCLI(t, "drain", "proxy-1")
+	testenv.WaitUntil(t, "all sessions have moved", func() bool { return c.readProxyGauge("proxy-1", "sessions_active") == 0 })
+	testenv.RequireNoError(t, c.Resume("switch-1"))
+	requireReplies(t, clients)
+	c.checkHistories(clients...)
 }

@@ -38,6 +38,8 @@ type flow struct {
 	mutex sync.Mutex
 	state flowFilter // nil after freeState
 	held  []heldSegment
+	// isAbandoned discards all segments, since the connection may continue on another gate.
+	isAbandoned bool
 	// notifyHeld receives each ACK that has to wait. It is nil once the
 	// watermark is final.
 	notifyHeld func(ack uint32)
@@ -71,7 +73,7 @@ func (f *flow) releaseSegments() {
 func (f *flow) holdSegment(held heldSegment) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.state == nil {
+	if f.state == nil || f.isAbandoned {
 		f.filter.discardSegment(held)
 		return
 	}
@@ -129,6 +131,13 @@ func (f *flow) discardLocked() {
 		f.filter.discardSegment(held)
 	}
 	f.held = nil
+}
+
+func (f *flow) abandon() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isAbandoned = true
+	f.discardLocked()
 }
 
 func (f *flow) finalizeWatermark() {

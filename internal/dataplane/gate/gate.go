@@ -50,7 +50,7 @@ type flowFilter interface {
 	publishWatermark(watermark uint32)
 	// releaseSegment sends a segment that the watermark covers.
 	releaseSegment(held heldSegment)
-	// dropSegments drops those with any of flags, even after the process has ended.
+	// dropSegments drops those with any of flags that would pass without the process.
 	dropSegments(flags rawtcp.Flags)
 	// divertInput makes all received payload go through the input queue.
 	divertInput(isDiverted bool)
@@ -220,7 +220,7 @@ func (g *Gate) addFlow(f *flow, parameters rawtcp.Parameters) (err error) {
 		return err
 	}
 	f.filter, f.releases, g.flows[f.tuple] = g.filter, &g.releases, f
-	if held, ok := g.takeUnattachedLocked(f.tuple); ok && held.Sequence == f.firstSendSequence {
+	if held, ok := g.takeUnattachedLocked(f.tuple); ok && !f.isRestored && held.Sequence == f.firstSendSequence {
 		f.holdSegment(held)
 	} else if ok {
 		g.filter.discardSegment(held)

@@ -85,6 +85,31 @@ func TestReusedTupleDoesNotInheritWatermark(t *testing.T) {
 	}
 }
 
+func TestAbandonedFlowSendsNoReset(t *testing.T) {
+	g, recorder := newTestGate()
+	f := addTestFlow(t, g, 1, 1000)
+	g.handleSegment(buildAck(1, 1001, rawtcp.RST))
+	f.abandon()
+	g.handleSegment(buildAck(1, 1000, rawtcp.RST))
+	g.retireFlow(f)
+	if len(recorder.releasedAcks) > 0 || recorder.discardedCount != 2 {
+		t.Errorf("released %v and discarded %d segments, expected none and 2", recorder.releasedAcks, recorder.discardedCount)
+	}
+}
+
+// The socket of a failed restore has the same sequence numbers as that of the next attempt.
+func TestRestoredFlowDoesNotInheritAReset(t *testing.T) {
+	g, recorder := newTestGate()
+	reset := buildAck(1, 1000, rawtcp.RST)
+	reset.Sequence = 7
+	g.handleSegment(reset)
+	f := &flow{tuple: buildTuple(1), firstSendSequence: reset.Sequence, firstReceiveSequence: 1000, isRestored: true, notifyHeld: func(uint32) {}}
+	testenv.RequireNoError(t, g.addFlow(f, rawtcp.Parameters{}))
+	if len(f.held) > 0 || recorder.discardedCount != 1 {
+		t.Errorf("holds %d and discarded %d segments, expected 0 and 1", len(f.held), recorder.discardedCount)
+	}
+}
+
 func TestStateIsBounded(t *testing.T) {
 	const excessCount = 10
 	g, recorder := newTestGate()

@@ -114,5 +114,7 @@ func (c *Conn) Abandon() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.silenceCloseLocked()
-	c.isAbandoned = true
+	if c.isAbandoned = true; !c.isClosed {
+		c.flow.abandon()
+	}
 }

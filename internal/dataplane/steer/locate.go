@@ -90,12 +90,12 @@ func listHeldFlows(packets []heldPacket) []Flow {
 }
 
 func (s *flowSwitch) locatePackets(ctx context.Context, packets []heldPacket) {
-	marks, isComplete := s.findOwnerMarks(ctx, listHeldFlows(packets))
+	marks, scope := s.findOwnerMarks(ctx, listHeldFlows(packets))
 	for _, held := range packets {
 		switch mark, isOwned := marks[held.flow]; {
 		case isOwned:
 			held.verdict.Repeat(mark)
-		case isComplete:
+		case scope == searchedAll:
 			held.verdict.Repeat(unownedMark)
 		default: // Its proxy may be the one that did not answer.
 			held.verdict.Drop()
@@ -103,18 +103,30 @@ func (s *flowSwitch) locatePackets(ctx context.Context, packets []heldPacket) {
 	}
 }
 
-func (s *flowSwitch) findOwnerMarks(ctx context.Context, flows []Flow) (marks map[Flow]uint32, isComplete bool) {
+// searchScope says which of the possible owners of a flow have answered.
+type searchScope int
+
+const (
+	searchedSome searchScope = iota
+	// searchedResponsive includes each proxy that answers its probes.
+	searchedResponsive
+	searchedAll
+)
+
+func (s *flowSwitch) findOwnerMarks(ctx context.Context, flows []Flow) (marks map[Flow]uint32, scope searchScope) {
 	installed := s.installed.Load()
 	if installed == nil {
-		return nil, false
+		return nil, searchedSome
 	}
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	epochs := map[Flow]uint32{}
-	// A standby may be about to claim a flow of a fenced proxy.
-	marks, isComplete = map[Flow]uint32{}, len(installed.fencedProxies) == 0
+	marks, scope = map[Flow]uint32{}, searchedAll
+	if len(installed.fencedProxies) > 0 { // A standby may be about to claim one of their flows.
+		scope = searchedResponsive
+	}
 	for _, proxy := range installed.table.Proxies {
 		if installed.health[proxy.Name] == flowtable.Dead {
 			continue
@@ -123,7 +135,11 @@ func (s *flowSwitch) findOwnerMarks(ctx context.Context, flows []Flow) (marks ma
 			claims, err := LocateFlows.Call(ctx, s.client, proxy.Address.String(), flows)
 			mutex.Lock()
 			defer mutex.Unlock()
-			isComplete = isComplete && err == nil
+			if err != nil && installed.health[proxy.Name].IsAnswering() {
+				scope = searchedSome
+			} else if err != nil {
+				scope = min(scope, searchedResponsive)
+			}
 			for _, claim := range claims {
 				if claim.Epoch >= epochs[claim.Flow] {
 					marks[claim.Flow], epochs[claim.Flow] = getPeer(proxy).getMark()+claim.Epoch<<epochShift, claim.Epoch
@@ -132,5 +148,5 @@ func (s *flowSwitch) findOwnerMarks(ctx context.Context, flows []Flow) (marks ma
 		})
 	}
 	calls.Wait()
-	return marks, isComplete
+	return marks, scope
 }

@@ -103,8 +103,8 @@ func (s *flowSwitch) repairFlows(ctx context.Context, flows []Flow, previousCoun
 	if len(flows) == 0 {
 		return nil
 	}
-	marks, isComplete := s.findOwnerMarks(ctx, flows)
-	canReset := isComplete && len(s.installed.Load().buckets) > 0 && s.routeErr.Get() == nil
+	marks, scope := s.findOwnerMarks(ctx, flows)
+	canReset := scope == searchedAll && len(s.installed.Load().buckets) > 0 && s.routeErr.Get() == nil
 	roundCounts := map[Flow]int{}
 	var challenged []Flow
 	for _, flow := range flows {
