@@ -16,7 +16,6 @@ import (
 	"decoysplice/internal/analysis/export"
 	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/analysis/sanitize"
-	"decoysplice/internal/analysis/upload"
 	"decoysplice/internal/analysis/view"
 )
 
@@ -161,7 +160,7 @@ func newExportPcapngCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			err = visitSessions(func(summary index.Summary) error { return packets.WriteSession(ctx, log.openSession(summary)) })
+			err = visitSessions(view.Batch{Visit: func(session view.Session) error { return packets.WriteSession(ctx, session) }})
 			return cmp.Or(err, packets.Flush())
 		})
 	})
@@ -181,23 +180,14 @@ func newExportFilesCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return visitSessions(func(summary index.Summary) error {
-			hashed, err := log.ListFiles(ctx, summary.ID)
-			var files []upload.File
-			session, onlyHash := log.openSession(summary), strings.ToLower(filters.getFileHash())
-			if err == nil && (len(hashed) > 0 || len(arguments) > 0) {
-				files, err = export.SaveFiles(ctx, *outputDirectory, session, onlyHash)
-			}
-			if summary.HasWrittenFiles || len(arguments) > 0 || onlyHash != "" {
-				written, writtenErr := export.SaveWrittenFiles(ctx, *outputDirectory, session, onlyHash, files)
-				files, err = append(files, written...), cmp.Or(err, writtenErr)
-			}
+		return visitSessions(view.Batch{ReadsReports: true, Visit: func(session view.Session) error {
+			files, err := export.SaveAllFiles(ctx, *outputDirectory, session, strings.ToLower(filters.getFileHash()))
 			for _, file := range files {
 				log.progress.clearLine()
 				err = cmp.Or(sanitize.WriteJSON(command.OutOrStdout(), file), err)
 			}
 			return err
-		})
+		}})
 	})
 	return command
 }
@@ -219,37 +209,45 @@ func addOutputFlag(command *cobra.Command) func(write func(io.Writer) error) err
 	}
 }
 
-// selectSessions updates the index, and returns a function that visits the
-// sessions with the ID prefixes, or else those that filters select.
-func (l *indexedLog) selectSessions(ctx context.Context, filters filterFlags, prefixes []string, withFiles bool) (func(func(index.Summary) error) error, error) {
+// selectSessions updates the index, and returns a function that passes the sessions with the ID prefixes
+// to a batch, or else those that filters select. needsFiles omits those without an uploaded or written file.
+func (l *indexedLog) selectSessions(ctx context.Context, filters filterFlags, prefixes []string, needsFiles bool) (func(view.Batch) error, error) {
 	filter, err := filters.parseFilter()
 	if err == nil && len(prefixes) > 0 && !filter.IsEmpty() {
 		err = errors.New("pass either session IDs or filters")
 	}
+	if needsFiles {
+		filter = filter.RequireFiles()
+	}
 	if err == nil {
-		err = l.catchUp(ctx, withFiles || filter.UsesUploads())
+		err = l.catchUp(ctx, filter.UsesUploads())
 	}
 	named := make([]index.Summary, len(prefixes))
 	for prefixIndex := 0; err == nil && prefixIndex < len(prefixes); prefixIndex++ {
 		named[prefixIndex], err = l.FindSession(ctx, prefixes[prefixIndex])
 	}
-	return func(visit func(index.Summary) error) error {
-		visitWithProgress := func(summary index.Summary) error {
+	return func(batch view.Batch) (err error) {
+		visit := batch.Visit
+		batch.Visit = func(session view.Session) error {
 			defer l.progress.addCount(1, "sessions exported")
-			err := l.deferIncomplete(visit(summary))
+			err := l.deferIncomplete(visit(session))
 			if len(named) == 0 && errors.Is(err, view.ErrNoRecord) {
 				return nil // The index outlives expired records. A loss is reported separately.
 			}
 			return err
 		}
+		addSession := func(summary index.Summary) error { return batch.AddSession(ctx, l.openSession(summary)) }
 		if len(named) == 0 {
-			return l.ListSessions(ctx, filter, visitWithProgress)
+			err = l.deferIncomplete(l.ListSessions(ctx, filter, addSession))
 		}
 		for _, summary := range named {
-			if err := visitWithProgress(summary); err != nil {
-				return err
+			if err == nil {
+				err = addSession(summary)
 			}
 		}
-		return nil
+		if err != nil {
+			return err
+		}
+		return batch.Flush(ctx)
 	}, err
 }

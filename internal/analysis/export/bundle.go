@@ -12,7 +12,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"decoysplice/internal/analysis/index"
@@ -25,9 +24,6 @@ import (
 
 // ManifestName is that of the member which `sha256sum --check` takes.
 const ManifestName = "SHA256SUMS"
-
-// spoolSessionCount is the number of sessions that are read from the log together.
-const spoolSessionCount = 256
 
 // visitArchive writes a ZIP file and its manifest. No member's name holds attackers' text.
 type visitArchive struct {
@@ -52,14 +48,13 @@ func WriteVisitBundle(ctx context.Context, output io.Writer, x *index.Index, id 
 		return err
 	}
 	defer os.RemoveAll(a.sampleDirectory)
+	batch := view.Batch{ReadsReports: true, Visit: func(session view.Session) error { return a.addSession(ctx, session) }}
 	err = x.ListSessions(ctx, filter, func(summary index.Summary) error {
 		a.page.Sessions = append(a.page.Sessions, summary)
-		return nil
+		return batch.AddSession(ctx, openSession(summary))
 	})
-	for group := range slices.Chunk(a.page.Sessions, spoolSessionCount) {
-		if err == nil {
-			err = a.addSessions(ctx, group, openSession)
-		}
+	if err == nil {
+		err = batch.Flush(ctx)
 	}
 	if err == nil {
 		err = a.addSamples()
@@ -96,26 +91,6 @@ func (a *visitArchive) noteIncomplete(name string, err error) error {
 	return nil
 }
 
-func (a *visitArchive) addSessions(ctx context.Context, summaries []index.Summary, openSession func(index.Summary) view.Session) error {
-	var ids []record.SessionID
-	for _, summary := range summaries {
-		ids = append(ids, summary.ID)
-	}
-	spool, err := view.NewSpool(ctx, openSession(summaries[0]).Log, ids)
-	if err != nil {
-		return err
-	}
-	defer spool.Close()
-	for _, summary := range summaries {
-		session := openSession(summary)
-		session.Log = spool
-		if err := a.addSession(ctx, session); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (a *visitArchive) addSession(ctx context.Context, session view.Session) error {
 	for _, member := range []struct {
 		name  string
@@ -133,7 +108,7 @@ func (a *visitArchive) addSession(ctx context.Context, session view.Session) err
 			return err
 		}
 	}
-	files, err := saveAllFiles(ctx, a.sampleDirectory, session, "")
+	files, err := SaveAllFiles(ctx, a.sampleDirectory, session, "")
 	a.page.Files = append(a.page.Files, files...)
 	return a.noteIncomplete("files", err)
 }
@@ -156,8 +131,8 @@ func copyFile(output io.Writer, path string) error {
 	return err
 }
 
-// saveAllFiles is SaveFiles followed by SaveWrittenFiles.
-func saveAllFiles(ctx context.Context, outputDirectory string, session view.Session, onlyHash string) ([]upload.File, error) {
+// SaveAllFiles is SaveFiles followed by SaveWrittenFiles.
+func SaveAllFiles(ctx context.Context, outputDirectory string, session view.Session, onlyHash string) ([]upload.File, error) {
 	files, err := SaveFiles(ctx, outputDirectory, session, onlyHash)
 	written, writtenErr := SaveWrittenFiles(ctx, outputDirectory, session, onlyHash, files)
 	return append(files, written...), cmp.Or(err, writtenErr)
@@ -170,7 +145,7 @@ func WritePayload(ctx context.Context, output io.Writer, session view.Session, h
 		return err
 	}
 	defer os.RemoveAll(directory)
-	files, err := saveAllFiles(ctx, directory, session, hash)
+	files, err := SaveAllFiles(ctx, directory, session, hash)
 	for _, file := range files {
 		if file.SHA256 == hash {
 			return copyFile(output, filepath.Join(directory, hash))

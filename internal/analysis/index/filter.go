@@ -272,3 +272,10 @@ func (x *Index) CheckProtocols(ctx context.Context, filter Filter) (err error) {
 	}
 	return nil
 }
+
+// RequireFiles returns a filter that also requires an uploaded or written file.
+func (f Filter) RequireFiles() Filter {
+	f.conditions = append(slices.Clone(f.conditions), condition{first: newFileTerm(termFile, ""), last: newFileTerm(termFile, strings.Repeat("ff", sha256.Size))})
+	f.usesUploads = true
+	return f
+}

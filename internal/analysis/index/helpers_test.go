@@ -48,13 +48,14 @@ func searchIndex(t testing.TB, x *Index, query string, page Page) []Summary {
 // generator makes sessions with skewed sources and passwords, and 3.6 commands
 // on average, of which a third occur in no other session.
 type generator struct {
-	random *rand.Rand
-	ranks  *rand.Zipf
+	random             *rand.Rand
+	ranks, sourceRanks *rand.Zipf
 }
 
 func newGenerator() generator {
 	random := rand.New(rand.NewPCG(1, 2))
-	return generator{random: random, ranks: rand.NewZipf(random, 1.01, 1, 4999)}
+	ranks := rand.NewZipf(random, 1.01, 1, 4999)
+	return generator{random: random, ranks: ranks, sourceRanks: ranks}
 }
 
 var generatedCommands = []string{
@@ -69,13 +70,13 @@ func (g generator) generateSession(startTime time.Time) (activities []Activity) 
 		count := len(activities)
 		activities = append(activities, Activity{SessionID: id, Sequence: uint64(count + 1), Time: startTime.Add(time.Duration(count) * time.Millisecond), Event: details, Command: command})
 	}
-	rank, protocolName, port := g.ranks.Uint64(), "ssh", uint16(22)
+	rank, protocolName, port := g.sourceRanks.Uint64(), "ssh", uint16(22)
 	if g.random.IntN(5) == 0 {
 		protocolName, port = "mysql", 3306
 	}
-	source := netip.AddrFrom4([4]byte{198, 18, byte(rank >> 8), byte(rank)})
+	source := netip.AddrFrom4([4]byte{198, 18 + byte(rank>>16), byte(rank >> 8), byte(rank)})
 	if rank%16 == 15 {
-		source = netip.MustParseAddr(fmt.Sprintf("2001:db8:%x::1", rank))
+		source = netip.MustParseAddr(fmt.Sprintf("2001:db8:%x::1", rank%(1<<16)))
 	}
 	addActivity(event.Connect{
 		Protocol: protocolName, Persona: "web", Proxy: "proxy-1", Source: netip.AddrPortFrom(source, 40000),

@@ -1,6 +1,9 @@
 package index
 
 import (
+	"cmp"
+	"flag"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,13 +15,17 @@ import (
 	"decoysplice/internal/base/testenv"
 )
 
-var commonFileHash = strings.Repeat("c", 64)
+var (
+	commonFileHash     = strings.Repeat("c", 64)
+	benchmarkSize      = flag.Int("sessions", 1_000_000, "`count` of sessions that BenchmarkSearch indexes, or searches in an existing index")
+	benchmarkDirectory = flag.String("index", "", "`directory` in which BenchmarkSearch keeps its index")
+)
 
-// indexMillionSessions puts each command of a session in another transaction, as
-// think time does on a live index. It returns a command that only an early session has.
-func indexMillionSessions(b *testing.B, x *Index) (uniqueCommand string) {
-	const transactionCount, transactionSize = 100, 10_000
-	g, pending := newGenerator(), map[int][]Activity{}
+// indexSessions puts each command of a session in another transaction, as think time does on a live index.
+func indexSessions(b *testing.B, x *Index) {
+	const transactionSize, sourceCount = 10_000, 1 << 17
+	g, pending, transactionCount := newGenerator(), map[int][]Activity{}, *benchmarkSize/transactionSize
+	g.sourceRanks = rand.NewZipf(g.random, 1.01, 1, sourceCount-1)
 	for current := 0; current < transactionCount || len(pending) > 0; current++ {
 		var files []upload.File
 		for index := 0; index < transactionSize && current < transactionCount; index++ {
@@ -26,9 +33,6 @@ func indexMillionSessions(b *testing.B, x *Index) (uniqueCommand string) {
 			for _, activity := range g.generateSession(trafficStart.Add(time.Duration(current*transactionSize+index) * peakSessionInterval)) {
 				if pending[due] = append(pending[due], activity); activity.Command != "" {
 					due++
-				}
-				if uniqueCommand == "" && strings.HasPrefix(activity.Command, "wget") {
-					uniqueCommand = activity.Command
 				}
 				if index%12 == 0 && activity.Sequence == 1 {
 					files = append(files, upload.File{Session: activity.SessionID, Time: activity.Time, SHA256: commonFileHash})
@@ -41,19 +45,24 @@ func indexMillionSessions(b *testing.B, x *Index) (uniqueCommand string) {
 		}))
 		delete(pending, current)
 	}
-	return uniqueCommand
 }
 
-func BenchmarkSearchOfAMillion(b *testing.B) {
-	x, startTime := openIndex(b, b.TempDir(), nil), time.Now()
-	uniqueCommand := indexMillionSessions(b, x)
+func BenchmarkSearch(b *testing.B) {
+	x, startTime := openIndex(b, cmp.Or(*benchmarkDirectory, b.TempDir()), nil), time.Now()
+	if len(searchIndex(b, x, "", Page{Limit: 1})) == 0 {
+		indexSessions(b, x)
+	}
+	uniqueCommand := searchIndex(b, x, "command=wget", Page{Limit: 1})[0].ID.String()[24:]
+	until := "until=" + trafficStart.Add(time.Duration(*benchmarkSize)*peakSessionInterval).Format(time.RFC3339)
+	filter, err := parseQuery(until)
+	testenv.RequireNoError(b, err)
 	info, err := os.Stat(filepath.Join(x.directory, databaseName))
 	testenv.RequireNoError(b, err)
 	b.Logf("indexed in %s, to %d MB", time.Since(startTime), info.Size()/1e6)
 	for name, listing := range map[string]Listing{"largest": {Order: OrderLargest, Limit: 50}, "new": {NewSince: trafficStart.Add(5 * time.Minute), Order: OrderRarest, Limit: 50}} {
 		b.Run("campaigns="+name, func(b *testing.B) {
 			for b.Loop() {
-				_, _, err := x.ListCampaigns(b.Context(), Filter{}, listing)
+				_, _, err := x.ListCampaigns(b.Context(), filter, listing)
 				testenv.RequireNoError(b, err)
 			}
 		})
@@ -61,7 +70,7 @@ func BenchmarkSearchOfAMillion(b *testing.B) {
 	for _, field := range slices.DeleteFunc(ListRankedFields(), func(field string) bool { return field == "asn" || field == "country" }) {
 		b.Run("top="+field, func(b *testing.B) {
 			for b.Loop() {
-				_, err := x.RankValues(b.Context(), Filter{}, field, 20)
+				_, err := x.RankValues(b.Context(), filter, field, 20)
 				testenv.RequireNoError(b, err)
 			}
 		})
@@ -81,7 +90,7 @@ func BenchmarkSearchOfAMillion(b *testing.B) {
 			var slowest time.Duration
 			for b.Loop() {
 				searchTime := time.Now()
-				b.ReportMetric(float64(len(searchIndex(b, x, query, Page{Limit: 100, NewestFirst: true}))), "sessions")
+				b.ReportMetric(float64(len(searchIndex(b, x, until+"&"+query, Page{Limit: 100, NewestFirst: true}))), "sessions")
 				slowest = max(slowest, time.Since(searchTime))
 			}
 			b.ReportMetric(slowest.Seconds()*1000, "max-ms")

@@ -57,8 +57,6 @@ type Summary struct {
 	JA4     string `json:"ja4,omitempty"`
 	// LastSequence is that of the session's last command or event.
 	LastSequence uint64 `json:"-"`
-	// HasWrittenFiles is true if a decoy has reported a file.
-	HasWrittenFiles bool `json:"-"`
 
 	// legs is nil unless a follower was promoted or a decoy has reported a file. The pointer keeps Summary comparable.
 	legs *legHistory
@@ -88,7 +86,7 @@ type sessionState struct {
 	// LossRecordTime is the value of proxyLosses.RecordTime at which ProxyLost was set.
 	LossRecordTime time.Time  `json:"loss_record_time,omitzero"`
 	Legs           legHistory `json:"legs,omitzero"`
-	// HasFileReports stores Summary.HasWrittenFiles.
+	// HasFileReports is true if a decoy has reported a file.
 	HasFileReports bool `json:"has_file_reports,omitempty"`
 	// FormerOwners is ordered by time.
 	FormerOwners []formerOwner `json:"former_owners,omitempty"`
@@ -132,7 +130,7 @@ func (t *transaction) findSession(id record.SessionID) (state sessionState, foun
 	var encoded []byte
 	found = t.scanRow(`SELECT number, state FROM sessions WHERE id = ?`, []any{id[:]}, &state.number, &encoded) &&
 		t.checkError(exactjson.Unmarshal(encoded, &state))
-	state.LastSequence, state.HasWrittenFiles = state.HighestSequence, state.HasFileReports
+	state.LastSequence = state.HighestSequence
 	if len(state.Legs.Promoted) > 0 || state.HasFileReports {
 		state.legs = new(state.Legs)
 	}

@@ -20,9 +20,55 @@ type Log interface {
 	HasAcceptedLossAfter(recordTime time.Time) bool
 }
 
-// Spool is a Log with a local copy of some sessions, for many views of each. A read of
-// the capture nodes takes about as long for hundreds of sessions as for one.
-type Spool struct {
+// spoolSessionCount is the number of sessions that are read from the log together.
+const spoolSessionCount = 256
+
+// Batch passes sessions to Visit in the order of AddSession, each with a local copy of its
+// records. A read of the capture nodes takes about as long for hundreds of sessions as for one.
+type Batch struct {
+	Visit func(Session) error
+	// ReadsReports is true if Visit uses the decoys' reports.
+	ReadsReports bool
+
+	pending []Session
+}
+
+// AddSession takes sessions of one Log.
+func (b *Batch) AddSession(ctx context.Context, session Session) error {
+	if b.pending = append(b.pending, session); len(b.pending) < spoolSessionCount {
+		return nil
+	}
+	return b.Flush(ctx)
+}
+
+// Flush visits the pending sessions.
+func (b *Batch) Flush(ctx context.Context) error {
+	sessions := b.pending
+	if b.pending = nil; len(sessions) == 0 {
+		return nil
+	}
+	var ids []record.SessionID
+	for _, session := range sessions {
+		ids = append(ids, session.ID)
+	}
+	s := &spool{Log: sessions[0].Log}
+	defer func() { _, _ = s.own.file.Close(), s.reports.file.Close() }() // The files are unlinked.
+	reads, readContext := errgroup.WithContext(ctx)
+	reads.Go(func() error { return s.own.copyRecords(readContext, s.Log, record.Filter{Sessions: ids}) })
+	if b.ReadsReports {
+		reads.Go(func() error { return s.reports.copyRecords(readContext, s.Log, newReportFilter(ids...)) })
+	}
+	err := reads.Wait()
+	for _, session := range sessions {
+		if session.Log = s; err == nil {
+			err = b.Visit(session)
+		}
+	}
+	return err
+}
+
+// spool is a Log with a local copy of some sessions.
+type spool struct {
 	Log
 	own, reports spoolFile
 }
@@ -41,19 +87,6 @@ type spooledEntry struct {
 	reader.Entry
 	offset int64
 	size   int
-}
-
-// NewSpool copies the records of the sessions ids, which must not be empty, and the reports about them.
-func NewSpool(ctx context.Context, log Log, ids []record.SessionID) (*Spool, error) {
-	s := &Spool{Log: log}
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.Go(func() error { return s.own.copyRecords(ctx, log, record.Filter{Sessions: ids}) })
-	reads.Go(func() error { return s.reports.copyRecords(ctx, log, newReportFilter(ids...)) })
-	if err := reads.Wait(); err != nil {
-		s.Close()
-		return nil, err
-	}
-	return s, nil
 }
 
 func (f *spoolFile) copyRecords(ctx context.Context, log Log, filter record.Filter) (err error) {
@@ -83,10 +116,13 @@ func (f *spoolFile) copyRecords(ctx context.Context, log Log, filter record.Filt
 }
 
 // Read takes only the filters that a Session of the spool uses.
-func (s *Spool) Read(ctx context.Context, filter record.Filter, visit func(reader.Entry) error) error {
+func (s *spool) Read(ctx context.Context, filter record.Filter, visit func(reader.Entry) error) error {
 	source := &s.own
 	if filter.BySubject {
 		source = &s.reports
+	}
+	if source.file == nil {
+		return s.Log.Read(ctx, filter, visit)
 	}
 	for _, spooled := range source.entries[filter.Sessions[0]] {
 		spooled.Payload = make([]byte, spooled.size)
@@ -98,10 +134,4 @@ func (s *Spool) Read(ctx context.Context, filter record.Filter, visit func(reade
 		}
 	}
 	return source.incomplete
-}
-
-// Close frees the copy.
-func (s *Spool) Close() {
-	s.own.file.Close()
-	s.reports.file.Close()
 }

@@ -38,7 +38,7 @@ func scanSegments(ctx context.Context, path string, query segment.Query, visitor
 	ids, indexOnlyIDs, firstErr := segment.List(directory)
 	var archivedErr error
 	for _, id := range slices.Concat(ids, indexOnlyIDs) {
-		index, _ := segment.LoadIndex(directory, id) // Without it the whole file is read.
+		index, _ := segment.LoadPartialIndex(directory, id, query.Filter) // Without it the whole file is read.
 		intact, err := segment.Scan(ctx, segment.NewDirectorySource(directory), id, index, query, visitor)
 		if err != nil && !errors.As(err, new(*fs.PathError)) {
 			return fmt.Errorf("directory %s: %w", path, err)

@@ -118,36 +118,48 @@ type Filter struct {
 	Projection Projection `json:"projection,omitempty"`
 }
 
-// KeepsAllRecords reports whether Select omits no record, though it may shorten some.
+// KeepsAllRecords reports whether a selector omits no record, though it may shorten some.
 func (f Filter) KeepsAllRecords() bool {
 	return len(f.Sessions) == 0 && len(f.Types) == 0 && f.Scope.IsZero() && f.Projection != ProjectActivity
 }
 
-// Select returns a batch with the identifier of batch and its selected records.
-func (f Filter) Select(batch Batch) Batch {
-	if f.KeepsAllRecords() && f.Projection.keepsBatch(batch) {
-		return batch
+// NewSelector returns a function that returns a batch with the identifier of its argument and
+// the selected records, or nil if there are none. A result is valid until the next call.
+func (f Filter) NewSelector() func(Batch) Batch {
+	sessions := make(map[SessionID]bool, len(f.Sessions))
+	for _, id := range f.Sessions {
+		sessions[id] = true
 	}
-	selected := NewBatch(nil)
-	for entry := range batch.Records() {
-		if f.matchesRecord(entry) {
-			selected = f.Projection.appendRecord(selected, entry)
+	var selected Batch
+	return func(batch Batch) Batch {
+		if len(batch) > BatchHeaderSize && f.KeepsAllRecords() && f.Projection.keepsBatch(batch) {
+			return batch
 		}
+		selected = NewBatch(selected)
+		for entry := range batch.Records() {
+			if f.matchesRecord(entry, sessions) {
+				selected = f.Projection.appendRecord(selected, entry)
+			}
+		}
+		if len(selected) == BatchHeaderSize {
+			return nil
+		}
+		selected.Seal(batch.ID())
+		return selected
 	}
-	selected.Seal(batch.ID())
-	return selected
 }
 
-func (f Filter) matchesRecord(entry Record) bool {
+func (f *Filter) matchesRecord(entry Record, sessions map[SessionID]bool) bool {
+	if len(f.Types) > 0 && !slices.Contains(f.Types, entry.Type) {
+		return false
+	}
 	if !f.Scope.IsZero() {
 		if subject, _ := entry.FindSubject(); !f.Scope.Contains(cmp.Or(subject, entry.Session)) {
 			return false
 		}
 	}
-	session := entry.Session
 	if f.BySubject {
-		session, _ = entry.FindSubject()
+		entry.Session, _ = entry.FindSubject()
 	}
-	return (len(f.Sessions) == 0 || slices.Contains(f.Sessions, session)) &&
-		(len(f.Types) == 0 || slices.Contains(f.Types, entry.Type))
+	return len(sessions) == 0 || sessions[entry.Session]
 }

@@ -17,8 +17,16 @@ func EncodeChecksummed(value any) []byte {
 
 // DecodeChecksummed is the inverse of EncodeChecksummed.
 func DecodeChecksummed(encoded []byte, value any) error {
-	if len(encoded) < 4 || binary.LittleEndian.Uint32(encoded) != record.ComputeChecksum(encoded[4:]) {
-		return errors.New("invalid checksum")
+	body, err := verifyChecksum(encoded)
+	if err != nil {
+		return err
 	}
-	return json.Unmarshal(encoded[4:], value)
+	return json.Unmarshal(body, value)
+}
+
+func verifyChecksum(encoded []byte) (body []byte, err error) {
+	if len(encoded) < 4 || binary.LittleEndian.Uint32(encoded) != record.ComputeChecksum(encoded[4:]) {
+		return nil, errors.New("invalid checksum")
+	}
+	return encoded[4:], nil
 }

@@ -1,8 +1,6 @@
 package segment
 
 import (
-	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 	"time"
@@ -104,34 +102,6 @@ func (x *Index) FindSessionRange() SessionRange {
 		return SessionRange{}
 	}
 	return SessionRange{slices.MinFunc(sessions, record.SessionID.Compare), slices.MaxFunc(sessions, record.SessionID.Compare)}
-}
-
-// Encode returns the contents of the index file.
-func (x *Index) Encode() []byte {
-	versioned := *x
-	versioned.Version = Version
-	return EncodeChecksummed(versioned)
-}
-
-// LoadIndex reads the index file of segment id.
-func LoadIndex(directory fs.FS, id ID) (*Index, error) {
-	encoded, err := fs.ReadFile(directory, id.IndexFileName())
-	if err != nil {
-		return nil, err
-	}
-	return DecodeIndex(id, encoded)
-}
-
-// DecodeIndex is the inverse of Index.Encode.
-func DecodeIndex(id ID, encoded []byte) (*Index, error) {
-	var index Index
-	if err := DecodeChecksummed(encoded, &index); err != nil {
-		return nil, fmt.Errorf("index %s: %w", id.IndexFileName(), err)
-	}
-	if index.Version != Version {
-		return nil, fmt.Errorf("index %s has version %d, expected %d", id.IndexFileName(), index.Version, Version)
-	}
-	return &index, nil
 }
 
 // BuildIndex reads segment id and indexes its intact batches. It calls

@@ -63,12 +63,13 @@ func (v Visitor) ReportProgress(covered record.BatchSet) error {
 // intact is false if a batch that index lists turned out to be damaged.
 func Scan(ctx context.Context, source Source, id ID, index *Index, query Query, visitor Visitor) (intact bool, err error) {
 	var covered record.BatchSet
+	selectRecords := query.NewSelector()
 	visit := func(entry Entry, _, _ int64) error {
 		covered.Add(entry.Batch.ID())
 		if !query.selectsBatch(entry.Batch.ID()) || ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if entry.Batch = query.Select(entry.Batch); len(entry.Batch) == record.BatchHeaderSize {
+		if entry.Batch = selectRecords(entry.Batch); entry.Batch == nil {
 			return nil
 		}
 		return visitor.VisitEntry(entry)

@@ -75,7 +75,10 @@ func (s *Store) scanSegment(ctx context.Context, snapshot storedSegment, query s
 	if snapshot.sealed && !snapshot.sessions.OverlapsScope(query.Scope) {
 		return true, visitor.ReportProgress(snapshot.batches)
 	}
-	index, _ := s.loadIndex(snapshot)
+	index := snapshot.index
+	if index == nil {
+		index, _ = segment.LoadPartialIndex(s.options.Volume, snapshot.id, query.Filter)
+	}
 	if index == nil {
 		return false, nil
 	}
