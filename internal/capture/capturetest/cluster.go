@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -28,6 +29,8 @@ import (
 type Options struct {
 	// Machines has one element for each node.
 	Machines []string
+	// Cells, unless empty, names the cells. Each has its own nodes for Machines.
+	Cells []string
 	// MaintenanceInterval separates background passes. Zero selects the
 	// product's defaults.
 	MaintenanceInterval time.Duration
@@ -70,8 +73,14 @@ type Node struct {
 // all have caught up.
 func StartCluster(t testing.TB, options Options) *Cluster {
 	cluster := &Cluster{Authority: pkitest.New(t), t: t, options: options}
-	for _, machine := range options.Machines {
-		cluster.AddNode(machine)
+	for cellIndex := range max(len(options.Cells), 1) {
+		for _, machine := range options.Machines {
+			if len(options.Cells) == 0 {
+				cluster.AddNode(machine)
+			} else {
+				cluster.AddCellNode(options.Cells[cellIndex], options.Cells[cellIndex]+machine)
+			}
+		}
 	}
 	for _, member := range cluster.Nodes {
 		member.WaitForCatchUp()
@@ -80,9 +89,12 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 }
 
 // AddNode starts another node on machine and announces it to the others.
-func (c *Cluster) AddNode(machine string) *Node {
+func (c *Cluster) AddNode(machine string) *Node { return c.AddCellNode("", machine) }
+
+// AddCellNode is AddNode for the named cell.
+func (c *Cluster) AddCellNode(cell, machine string) *Node {
 	added := &Node{Volume: NewVolume(), cluster: c}
-	added.Name, added.Machine = fmt.Sprintf("capture-%d", len(c.Nodes)), machine
+	added.Name, added.Machine, added.Cell = fmt.Sprintf("capture-%d", len(c.Nodes)), machine, cell
 	added.RepairMiBPerSecond = c.options.RepairMiBPerSecond
 	// On a loopback address of its own, the node finds its port free after a restart.
 	address := netip.AddrFrom4([4]byte{127, 1 + rand.N[byte](254), rand.N[byte](255), 1 + rand.N[byte](254)})
@@ -114,9 +126,13 @@ func (c *Cluster) ListCaptures() []config.Capture {
 }
 
 // NewWriter returns an available writer with a proxy's credentials.
-func (c *Cluster) NewWriter(name string) *writer.Writer {
+func (c *Cluster) NewWriter(name string) *writer.Writer { return c.NewCellWriter("", name) }
+
+// NewCellWriter is NewWriter for the named cell.
+func (c *Cluster) NewCellWriter(cell, name string) *writer.Writer {
+	nodes := slices.DeleteFunc(c.ListCaptures(), func(member config.Capture) bool { return member.Cell != cell })
 	credentials := c.Authority.Issue(name, pki.RoleProxy)
-	created := writer.New(writer.Options{TLS: credentials.ClientConfig(pki.RoleCapture), Nodes: c.ListCaptures()})
+	created := writer.New(writer.Options{TLS: credentials.ClientConfig(pki.RoleCapture), Nodes: nodes})
 	c.t.Cleanup(created.Close)
 	testenv.WaitUntil(c.t, "the writer is available", created.Available)
 	return created

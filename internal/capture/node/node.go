@@ -54,7 +54,9 @@ type Node struct {
 	auditor              auditor
 	revocations          peerRevocations
 	arbiter              *arbiter.Server
-	ring                 atomic.Pointer[replica.Ring]
+	// ring holds those of allNodes that are in the node's cell.
+	ring     atomic.Pointer[replica.Ring]
+	allNodes atomic.Pointer[[]config.Capture]
 	// storage is nil before SetStorage, and adopted before the first adoption.
 	storage             atomic.Pointer[storageSettings]
 	adopted             atomic.Pointer[assignment]
@@ -127,7 +129,8 @@ func (n *Node) SetNodes(nodes []config.Capture) {
 		n.limits.Store(&self)
 		n.store.SetSlowdownFreeBytes(int64(self.SlowdownFreeMiB) << 20)
 	}
-	ring := replica.NewRing(nodes)
+	n.allNodes.Store(&nodes)
+	ring := replica.NewRing(slices.DeleteFunc(slices.Clone(nodes), func(other config.Capture) bool { return other.Cell != n.limits.Load().Cell }))
 	isRemoved := func(previous config.Node) bool {
 		return !slices.ContainsFunc(ring, func(listed config.Node) bool { return listed.Name == previous.Name })
 	}

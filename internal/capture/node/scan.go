@@ -55,8 +55,8 @@ func (n *Node) serveScan(ctx context.Context, conn *transport.Conn, request tran
 
 func (n *Node) sendNodes(conn *transport.Conn) error {
 	var nodes []config.Node
-	for _, listed := range *n.ring.Load() {
-		nodes = append(nodes, config.Node{Name: listed.Name, Machine: listed.Machine, Address: listed.Address})
+	for _, listed := range *n.allNodes.Load() {
+		nodes = append(nodes, config.Node{Name: listed.Name, Machine: listed.Machine, Address: listed.Address, Cell: listed.Cell})
 	}
 	encoded, err := json.Marshal(nodes)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -26,7 +27,8 @@ type scanResult struct {
 	nodeErrors []error
 	// nodeLists holds the capture nodes that each has listed.
 	nodeLists [][]config.Node
-	losses    *lossCheck
+	// losses is keyed by the names of cells.
+	losses map[string]*lossCheck
 }
 
 // readCurrentNodes calls read again if it has found nodes or batches that it did not read.
@@ -39,7 +41,7 @@ func (r *Reader) readCurrentNodes(read func(nodes []config.Capture) error) (err 
 	return err
 }
 
-// listMembers returns the nodes that any of nodes has listed, or nodes if none sent a list.
+// listMembers returns the nodes that any of nodes has listed.
 // It keeps the address at which a node has answered.
 func (s *scanResult) listMembers(nodes []config.Capture) (members []config.Capture) {
 	for _, listed := range slices.Concat(s.nodeLists...) {
@@ -48,29 +50,55 @@ func (s *scanResult) listMembers(nodes []config.Capture) (members []config.Captu
 		case slices.ContainsFunc(members, hasName):
 		case index >= 0 && (s.nodeLists[index] != nil || nodes[index].Address == listed.Address && nodes[index].Machine == listed.Machine):
 			members = append(members, nodes[index])
+			members[len(members)-1].Cell = listed.Cell
 		default:
 			members = append(members, config.Capture{Node: listed})
 		}
 	}
-	if members == nil {
-		return nodes
-	}
 	return members
 }
 
-// checkCompleteness accepts a scan that read every node, or in which all
-// nodes but those of one machine answered for their data.
+// checkCompleteness accepts a scan that is complete in each cell.
 func (r *Reader) checkCompleteness(ctx context.Context, nodes []config.Capture, query segment.Query, result *scanResult) error {
-	members := result.listMembers(nodes)
-	r.nodes.Store(&members)
+	members := r.updateNodes(result.listMembers(nodes), nodes)
 	if slices.ContainsFunc(members, func(member config.Capture) bool { return !slices.Contains(nodes, member) }) {
 		return errNodesChanged
 	}
+	var failures []error
+	var lostCount, damagedCount uint64
+	cells := groupByCell(members)
+	for _, name := range slices.Sorted(maps.Keys(cells)) {
+		outcome := r.checkCell(ctx, nodes, cells[name], query, result)
+		lostCount, damagedCount = lostCount+outcome.lostCount, damagedCount+outcome.damagedCount
+		if outcome.err != nil && len(r.ListCells()) > 1 {
+			outcome.err = fmt.Errorf("sessions of cell %q are missing:\n%w", name, outcome.err)
+		}
+		failures = append(failures, outcome.err)
+	}
+	if r.lostCount.Store(lostCount); damagedCount > 0 {
+		r.damagedCount.Store(damagedCount)
+	}
+	if err := errors.Join(failures...); err != nil {
+		return fmt.Errorf("%w:\n%w", ErrIncomplete, err)
+	}
+	return nil
+}
+
+// cellOutcome has the counts of Reader for one cell.
+type cellOutcome struct {
+	lostCount, damagedCount uint64
+	// err is nil if the scan is complete.
+	err error
+}
+
+// checkCell accepts a scan that read every node of a cell, or in which all
+// its members but those of one machine answered for their data.
+func (r *Reader) checkCell(ctx context.Context, nodes, members []config.Capture, query segment.Query, result *scanResult) (outcome cellOutcome) {
 	var causes []error
-	machines, isAllRead, mayHoldUnseen := make(map[string]bool), true, false
-	unseenCount, damagedCount := result.losses.countUnseen(query)
+	machines, isAllRead, mayHoldUnseen, losses := make(map[string]bool), true, false, result.losses[members[0].Cell]
+	unseenCount, damagedCount := losses.countUnseen(query)
 	for index, err := range result.nodeErrors {
-		if errors.Is(err, errArchived) && unseenCount == 0 && result.losses.hasSeenDamaged(query) {
+		if errors.Is(err, errArchived) && unseenCount == 0 && losses.hasSeenDamaged(query) {
 			continue // Other directories have each batch that the segment's index lists.
 		}
 		if err != nil && slices.Contains(members, nodes[index]) {
@@ -80,23 +108,23 @@ func (r *Reader) checkCompleteness(ctx context.Context, nodes []config.Capture, 
 			mayHoldUnseen = mayHoldUnseen || !errors.Is(err, fs.ErrNotExist)
 		}
 	}
-	lostCount, isComplete := result.losses.reportedCount, len(machines) < replica.CopyCount
-	switch {
+	isComplete := len(machines) < replica.CopyCount
+	switch outcome.lostCount = losses.reportedCount; {
 	case unseenCount > 0 && mayHoldUnseen:
 		isComplete = false
 	case damagedCount > 0:
-		r.damagedCount.Store(unseenCount)
+		outcome.damagedCount = unseenCount
 	case unseenCount > 0:
-		lostCount = unseenCount
+		outcome.lostCount = unseenCount
 	case !isComplete && isAllRead:
 		// Two nodes may have lost the same batches since the last audits.
 		auditedCount, err := r.auditNodes(ctx, members, result.startTime)
-		lostCount, isComplete, causes = max(lostCount, auditedCount), err == nil, append(causes, err)
+		outcome.lostCount, isComplete, causes = max(outcome.lostCount, auditedCount), err == nil, append(causes, err)
 	}
-	if r.lostCount.Store(lostCount); isComplete {
-		return nil
+	if !isComplete {
+		outcome.err = errors.Join(causes...)
 	}
-	return fmt.Errorf("%w:\n%w", ErrIncomplete, errors.Join(causes...))
+	return outcome
 }
 
 // auditNodes fails with errNodesChanged if a scan that began at startTime may have skipped

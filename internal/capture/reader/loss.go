@@ -35,7 +35,7 @@ func (r *Reader) addAcceptance(acceptanceTime time.Time) {
 	}
 }
 
-// lossCheck counts the lost batches during one scan of all nodes. Running nodes report a
+// lossCheck counts the lost batches during one scan of the nodes of a cell. Running nodes report a
 // count. For directories, it compares their manifests and indexes with their segments.
 type lossCheck struct {
 	// directories is empty for running nodes.

@@ -18,14 +18,16 @@ import (
 )
 
 // ErrIncomplete reports that durable records may be missing from a result,
-// because two machines could not answer for their data. It is returned after
+// because two machines of a cell could not answer for their data. It is returned after
 // all records that could be read have been delivered.
 var ErrIncomplete = errors.New("the result may be incomplete")
 
 // Reader reads the log of one deployment. It is safe for concurrent use.
 type Reader struct {
 	// nodes is replaced when the running nodes list others.
-	nodes atomic.Pointer[[]config.Capture]
+	nodes        atomic.Pointer[[]config.Capture]
+	cells        atomic.Pointer[[]string]
+	readsOneCell bool
 	// scanNode is as transport.Scan.
 	scanNode func(context.Context, config.Node, segment.Query, segment.Visitor, func([]config.Node)) error
 	// auditNode returns the node's status after a new audit.
@@ -60,7 +62,7 @@ func NewLive(tlsConfig *tls.Config, nodes []config.Capture) *Reader {
 	r.auditNode = func(ctx context.Context, node config.Node) (transport.Status, error) {
 		return transport.RequestStatus(ctx, tlsConfig, node, transport.Request{Operation: transport.OperationStatus, AwaitsAudit: true})
 	}
-	r.nodes.Store(&nodes)
+	r.updateNodes(append([]config.Capture{}, nodes...), nil)
 	return r
 }
 
@@ -71,7 +73,7 @@ func NewOffline(nodes []config.Capture) *Reader {
 	r.scanNode = func(ctx context.Context, node config.Node, query segment.Query, visitor segment.Visitor, _ func([]config.Node)) error {
 		return scanSegments(ctx, node.Directory, query, visitor)
 	}
-	r.nodes.Store(&nodes)
+	r.updateNodes(append([]config.Capture{}, nodes...), nil)
 	return r
 }
 
@@ -101,10 +103,14 @@ func (r *Reader) scanNodes(ctx context.Context, nodes []config.Capture, queries 
 		}
 		return ctx.Err()
 	}
-	result := &scanResult{startTime: time.Now(), nodeErrors: make([]error, len(nodes)), nodeLists: make([][]config.Node, len(nodes)), losses: r.startLossCheck(nodes)}
-	stragglers := newStragglers(nodes, silenceTimeout)
+	result := &scanResult{startTime: time.Now(), nodeErrors: make([]error, len(nodes)), nodeLists: make([][]config.Node, len(nodes)), losses: map[string]*lossCheck{}}
+	stragglersByCell := map[string]*stragglers{}
+	for name, members := range groupByCell(nodes) {
+		result.losses[name], stragglersByCell[name] = r.startLossCheck(members), newStragglers(members, silenceTimeout)
+	}
 	var scans sync.WaitGroup
 	for index, query := range queries {
+		stragglers, losses := stragglersByCell[nodes[index].Cell], result.losses[nodes[index].Cell]
 		nodeContext, reportResponse := stragglers.watchScan(ctx)
 		visitor := segment.Visitor{VisitEntry: func(entry segment.Entry) error {
 			reportResponse()
@@ -118,7 +124,7 @@ func (r *Reader) scanNodes(ctx context.Context, nodes []config.Capture, queries 
 		}
 		scans.Go(func() {
 			visitNodes := func(listed []config.Node) { result.nodeLists[index] = listed }
-			if result.nodeErrors[index] = r.scanNode(nodeContext, nodes[index].Node, query, result.losses.wrapVisitor(visitor), visitNodes); result.nodeErrors[index] == nil {
+			if result.nodeErrors[index] = r.scanNode(nodeContext, nodes[index].Node, query, losses.wrapVisitor(visitor), visitNodes); result.nodeErrors[index] == nil {
 				stragglers.completeScan(nodes[index].Machine)
 			}
 		})

@@ -11,7 +11,7 @@ import (
 
 const liveSilenceTimeout = 250 * time.Millisecond
 
-// stragglers cancels the scans of the last machine if it has sent nothing by a timeout
+// stragglers cancels the scans of the last machine of a cell if it has sent nothing by a timeout
 // after all other machines have answered for their data. Those hold every durable
 // record, so an unreachable machine need not delay the result by its connection timeout.
 type stragglers struct {

@@ -43,7 +43,9 @@ func LoadPartialIndex(directory fs.FS, id ID, filter record.Filter) (*Index, err
 }
 
 // DecodeIndex is the inverse of Index.Encode.
-func DecodeIndex(id ID, encoded []byte) (*Index, error) { return decodeIndex(id, encoded, record.Scope{}) }
+func DecodeIndex(id ID, encoded []byte) (*Index, error) {
+	return decodeIndex(id, encoded, record.Scope{})
+}
 
 func decodeIndex(id ID, encoded []byte, scope record.Scope) (*Index, error) {
 	var index Index
