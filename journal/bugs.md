@@ -437,6 +437,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [restore-3](bugs/restore-3.md) | a late replay renames a file whose name has a time |  |
 | [restore-4](bugs/restore-4.md) | a stop of the host during a slow query lost the database |  |
 | [restore-5](bugs/restore-5.md) | a hung database delayed its host's stop by 120 s |  |
+| [restore-6](bugs/restore-6.md) | a restored controller's change overrode a newer one |  |
 | [restore-probe](bugs/restore-probe.md) | a failed open destroys a slot that another login is restoring |  |
 | [retention-clock](bugs/retention-clock.md) | a retention that was set again deleted nothing |  |
 | [retention-copy](bugs/retention-copy.md) | raising the retention left one copy |  |

@@ -57,7 +57,7 @@ func (c Change) BuildSettings(current Settings, previous *config.Deployment, now
 		return Settings{}, err
 	}
 	next.FormerOwners = current.extendFormerOwners(previous, deployment, now)
-	next.Lineage = current.Lineage.addChange(c, deployment)
+	next.Lineage, next.ChangeTimes = current.Lineage.addChange(c, deployment), current.ChangeTimes.addChange(c, deployment, now)
 	err = next.setDrains(current, c.Drain, deployment)
 	return next, err
 }

@@ -16,8 +16,9 @@ import (
 
 // Controllers that have lost their disks get the settings back from the nodes' caches.
 // A node can return at any time, also after an operator's change, so the settings record
-// which parts an operator has set since the loss. The other parts come from the newest
-// copy. Controllers sign what they distribute, so a node cannot forge a copy.
+// which parts an operator has set since the loss. The other parts, and those that were
+// set again later, come from the newest copy. Controllers sign what they distribute, so a node
+// cannot forge a copy.
 
 // Lineage describes the settings since controllers last started without data. It is
 // zero if an earlier release started them.
@@ -66,11 +67,11 @@ func (l Lineage) addChange(change Change, deployment *config.Deployment) Lineage
 }
 
 // selectDrains returns the entries of drain whose names are in deployment.
-func selectDrains(drain map[string]bool, deployment *config.Deployment) map[string]bool {
-	selected := map[string]bool{}
+func selectDrains[Value any](drain map[string]Value, deployment *config.Deployment) map[string]Value {
+	selected := map[string]Value{}
 	for _, name := range listDrainableNames(deployment) {
-		if isDrained, ok := drain[name]; ok {
-			selected[name] = isDrained
+		if value, ok := drain[name]; ok {
+			selected[name] = value
 		}
 	}
 	return selected
@@ -131,6 +132,7 @@ func (s Settings) RestoreFrom(lost Settings, current *config.Deployment, now tim
 			ownRevisions[index].Lineage = Lineage{ID: revision.ID} // A node may have it, and must not return it.
 		}
 	}
+	own, next.ChangeTimes = s.ChangeTimes.mergeChanges(own, lost.ChangeTimes)
 	next.Version, next.Revocations = max(s.Version+1, lost.Version+1, now.Unix()), s.Revocations.Merge(lost.Revocations)
 	restoration := Revision{Version: next.Version, Lineage: Lineage{ID: rand.Text()}}
 	if isFork {

@@ -39,6 +39,7 @@ type Settings struct {
 	FormerOwners []FormerOwners  `json:"former_owners,omitempty"`
 	Lineage      Lineage         `json:"lineage,omitzero"`
 	History      History         `json:"history,omitzero"`
+	ChangeTimes  ChangeTimes     `json:"change_times,omitzero"`
 }
 
 // ReadSettings returns the settings in the local files, validated.

@@ -54,6 +54,8 @@ type controller struct {
 	visits *visit.Directory
 	// startedEmpty is true if the process has started without data.
 	startedEmpty bool
+	// mayHaveBackup is true if etcd has started from this disk, or from controllers that have just started from theirs.
+	mayHaveBackup bool
 }
 
 // Run runs the controller node until ctx ends. trustsDisk lets it vote with its own
@@ -195,9 +197,7 @@ func (c *controller) runMember(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("initialize the store: %w", err)
 		}
-		if c.startedEmpty || current.getSnapshot().settings.Version == 1 {
-			current.restoreDeadline = time.Now().Add(restoreTimeout)
-		}
+		current.restoreWait = c.planRestoreWait(current.getSnapshot())
 		c.store.Store(current)
 		defer c.store.Store(nil)
 		slog.Info("controller is ready")

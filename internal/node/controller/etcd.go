@@ -39,6 +39,8 @@ type admission struct {
 	// Members holds NAME=URL for each etcd member, the caller's new learner
 	// included. It is empty if the controller that answers has no data.
 	Members []string `json:"members"`
+	// MayBeBackup is true while the controller waits for the nodes to confirm its data.
+	MayBeBackup bool `json:"may_be_backup,omitempty"`
 }
 
 func getPeerURL(node config.Controller) *url.URL {
@@ -55,7 +57,9 @@ func (c *controller) startEtcd(ctx context.Context) (*embed.Etcd, error) {
 	const warningInterval = 10 * time.Second
 	etcdConfig := c.buildEtcdConfig()
 	for warningTime := time.Now(); ; {
-		members, err := c.askPeers(ctx)
+		admitted, err := c.askPeers(ctx)
+		members := admitted.Members
+		c.mayHaveBackup = admitted.MayBeBackup || len(members) == 0 && c.hasData()
 		if len(members) == 0 && c.hasData() {
 			if err = nil; !c.trustsDisk {
 				err = c.checkDiskAgainstPeers(ctx)
@@ -83,7 +87,7 @@ func (c *controller) startEtcd(ctx context.Context) (*embed.Etcd, error) {
 }
 
 // askPeers returns no members and no error if no other controller has data.
-func (c *controller) askPeers(ctx context.Context) (members []string, err error) {
+func (c *controller) askPeers(ctx context.Context) (_ admission, err error) {
 	for _, peer := range c.listKnownControllers() {
 		if peer.Name == c.node.Name {
 			continue
@@ -92,11 +96,11 @@ func (c *controller) askPeers(ctx context.Context) (members []string, err error)
 		response, callErr := requestAdmission.Call(callContext, c.peerClient, peer.Address.String(), struct{}{})
 		cancel()
 		if len(response.Members) > 0 {
-			return response.Members, nil
+			return response, nil
 		}
 		err = errors.Join(err, callErr)
 	}
-	return nil, err
+	return admission{}, err
 }
 
 func (c *controller) buildEtcdConfig() *embed.Config {
@@ -160,7 +164,7 @@ func (s *store) replaceMember(ctx context.Context, name string) (admission, erro
 	if err != nil {
 		return admission{}, markUnavailable("add an etcd learner", err)
 	}
-	var result admission
+	result := admission{MayBeBackup: s.restoreWait.mayBeBackup && time.Now().Before(s.restoreWait.deadline)}
 	for _, member := range added.Members {
 		memberName := cmp.Or(member.Name, fmt.Sprint(member.ID))
 		if member.ID == added.Member.ID {

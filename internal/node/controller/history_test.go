@@ -17,6 +17,17 @@ import (
 
 // backUpControllers returns a function that restarts all controllers on their present disks.
 func (c *testCluster) backUpControllers() (restore func()) {
+	launch := c.backUpDisks()
+	return func() {
+		launch()
+		for index := range c.deployment.Controllers {
+			c.waitForStatus(index)
+		}
+	}
+}
+
+// backUpDisks is backUpControllers with a function that does not wait for the controllers.
+func (c *testCluster) backUpDisks() (launch func()) {
 	backup := c.t.TempDir()
 	c.stopControllers()
 	for _, node := range c.deployment.Controllers {
@@ -28,7 +39,9 @@ func (c *testCluster) backUpControllers() (restore func()) {
 		for _, node := range c.deployment.Controllers {
 			testenv.RequireNoError(c.t, os.CopyFS(node.Directory, os.DirFS(filepath.Join(backup, node.Name))))
 		}
-		c.startControllers(0, 1, 2)
+		for index := range c.deployment.Controllers {
+			c.launchController(index, false)
+		}
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -40,8 +39,7 @@ type store struct {
 	versions    versionRecorder
 	credentials *pki.Credentials
 	snapshot    atomic.Pointer[snapshot]
-	// restoreDeadline is zero unless the nodes may have settings that etcd lacks.
-	restoreDeadline time.Time
+	restoreWait restoreWait
 }
 
 // versionRecorder keeps the versions that recovery.go describes.

@@ -19,6 +19,24 @@ import (
 func TestErasedControllersRefuseARevokedOperatorBeforeTheFirstPoll(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, string(config.ExampleFile))
+	c.expectRefusalBeforeTheFirstPoll(func() {
+		c.eraseControllers()
+		for index := range c.deployment.Controllers {
+			c.launchController(index, false)
+		}
+	})
+}
+
+func TestRestoredControllersRefuseARevokedOperatorBeforeTheFirstPoll(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, string(config.ExampleFile))
+	c.applyRules("backup")
+	c.expectRefusalBeforeTheFirstPoll(c.backUpDisks())
+}
+
+// expectRefusalBeforeTheFirstPoll revokes the operator. loseRevocation must restart the controllers, and not wait for them.
+func (c *testCluster) expectRefusalBeforeTheFirstPoll(loseRevocation func()) {
+	t := c.t
 	stolen := control.NewClient(c.deployment.Controllers[:1], c.loadCredentials(config.OperatorName))
 	defer stolen.Close()
 	revocations, err := pki.Revoke(c.deployment.PKIDirectory, config.OperatorName, pki.RoleOperator)
@@ -28,10 +46,7 @@ func TestErasedControllersRefuseARevokedOperatorBeforeTheFirstPoll(t *testing.T)
 	c.waitForStatus(0)
 	cached, err := callController(c, 0, "switch-1", control.Poll, control.Report{})
 	testenv.RequireNoError(t, err)
-	c.eraseControllers()
-	for index := range c.deployment.Controllers {
-		c.launchController(index, false)
-	}
+	loseRevocation()
 	// A node without a cache shows that the controller serves, and must not end the wait.
 	testenv.WaitUntil(t, "the controller answers", func() bool {
 		_, err := callController(c, 0, "proxy-1", control.Poll, control.Report{})
