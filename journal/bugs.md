@@ -49,12 +49,9 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [journal-63](bugs/journal-63.md) | `stat` shows a replay's change and birth times |  |
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
 | [overload-1](bugs/overload-1.md) | an admitted upload hangs on an overloaded machine |  |
-| [reservation-1](bugs/reservation-1.md) | a login waits 10 s for a connection of a killed proxy |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
 | [slot-start-1](bugs/slot-start-1.md) | handoffs time out while the kernel's network lock is contended |  |
 | [spec-19](bugs/spec-19.md) | the overlay cannot rename a directory of the image |  |
-| [login-loss](bugs/login-loss.md) | a session is reset just after its login was confirmed |  |
-| [successor-death](bugs/successor-death.md) | a session whose successor died at once has no end |  |
 | [paused-handshake](bugs/paused-handshake.md) | a connection without a login waits for its paused proxy |  |
 
 ## No promise broken, or no fix possible
@@ -190,6 +187,9 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [credits-6](bugs/credits-6.md) | a key that forces `internal-sftp` with arguments gets no SFTP |  |
 | [credits-7](bugs/credits-7.md) | psycopg's pipeline hangs over TLS |  |
 | [drain-download-1](bugs/drain-download-1.md) | a stalled download ended after a drain had moved it |  |
+| [login-loss](bugs/login-loss.md) | a session is reset just after its login was confirmed |  |
+| [successor-death](bugs/successor-death.md) | a session whose successor died at once has no end |  |
+| [reservation-1](bugs/reservation-1.md) | a login waits 10 s for a connection of a killed proxy |  |
 | [drivers-1](bugs/drivers-1.md) | an upload on stdin is named after the command's first redirection |  |
 | [drivers-2](bugs/drivers-2.md) | a handoff changes the node and clock sequence of MariaDB's `uuid()` |  |
 | [drivers-3](bugs/drivers-3.md) | `backend_start` is the time of the replay, not of the login |  |

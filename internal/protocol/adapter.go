@@ -181,6 +181,8 @@ type Binding struct {
 	HasExternalMachines bool `json:"has_external_machines,omitempty"`
 	// OmitsPayloads is set if no visit stores the session's deltas, which then need no Delta.Payload.
 	OmitsPayloads bool `json:"omits_payloads,omitempty"`
+	// Proxy is set only for the owners of the session's visit.
+	Proxy string `json:"proxy,omitempty"`
 	// Kernel is set for SSH on a full machine, if the persona has one.
 	Kernel *Kernel `json:"kernel,omitempty"`
 	// HostKeys is set only for a whole machine.

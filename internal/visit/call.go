@@ -27,6 +27,8 @@ const (
 	operationWatch operation = "watch"
 	// operationRepair gets the owner's recovery, and is followed by repairRequests.
 	operationRepair operation = "repair"
+	// operationDismiss gets an empty reply.
+	operationDismiss operation = "dismiss"
 )
 
 // callRequest is the first message of a call.
@@ -35,6 +37,7 @@ type callRequest struct {
 	Key       Key        `json:"key,omitzero"`
 	Blob      Blob       `json:"blob,omitzero"`
 	Frames    frameRange `json:"frames,omitzero"`
+	Dismissal dismissal  `json:"dismissal,omitzero"`
 }
 
 type blobReply struct {

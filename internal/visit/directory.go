@@ -67,6 +67,8 @@ type entry struct {
 // memberConn is the owner's end of a membership.
 type memberConn struct {
 	sessionEpoch
+	proxyName            string
+	joinTime             time.Time
 	directory            *Directory
 	entry                *entry
 	changed              sync.Cond
@@ -126,7 +128,7 @@ func (d *Directory) Join(binding protocol.Binding) protocol.Conn {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	e := d.ensureEntryLocked(NewKey(binding))
-	c := &memberConn{sessionEpoch: sessionEpoch{SessionID: binding.SessionID}, directory: d, entry: e}
+	c := &memberConn{sessionEpoch: sessionEpoch{SessionID: binding.SessionID}, proxyName: binding.Proxy, joinTime: time.Now(), directory: d, entry: e}
 	c.changed.L = &d.mutex
 	if c.SessionID != "" {
 		// With a state, Enter needs a round trip anyway, and a reservation would only block logins after a proxy's crash.

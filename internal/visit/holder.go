@@ -79,6 +79,8 @@ func (d *Directory) acceptCall() protocol.Conn {
 			err = d.sendBallots(accepted)
 		case operationWatch:
 			err = d.sendDamageCounts(accepted, callee.closed)
+		case operationDismiss:
+			err = d.dismissMembers(accepted, request.Dismissal)
 		case operationRepair:
 			err = d.serveRepair(accepted)
 		}

@@ -1,14 +1,14 @@
 # reservation-1: a login waits 10 s for a connection of a killed proxy
 
-State: open
+State: fixed
 
 - **Found by:** a model. 24 visits reconnect in a loop while a proxy is killed. In two of three kills, one visit's next login waited 10 s, although the other proxy was healthy.
 - **Cause, by reading:** a connection reserves its visit's token before its login, when it has no standby. The owners keep that for a third of `lease_grace_period` after the link's loss, also if the proxy has exited.
   Three kills on 8d213c5 showed no stall, which is too few to call it a regression.
-- **Fixed part:** a visit that has a state gets no reservation, since its login needs a round trip anyway. That login now asks its owners in turn, which adds one round trip or two.
+- **First part:** a visit that has a state gets no reservation, since its login needs a round trip anyway. That login now asks its owners in turn, which adds one round trip or two.
   Three kills stalled 9 logins before, and six kills stalled none after (one run each).
-- **What remains:** a visit without a state keeps its reservation, and any connection holds the token from its login until it has a standby.
+- **The rest:** a switch reports a lost proxy only after the takeovers of all standbys. The proxy that gets the report then has the owners end that one's memberships, about 1 s after a kill.
+  A visit's writer is spared, since a login must wait for its successor.
 - **Not built:** revoking a reservation 2.5 s after the link's loss. A reservation is used without a message, so an owner cannot tell it from the token of a session that awaits its takeover.
   Reporting each use would cost every login two requests.
-- **Untried:** release the tokens of a proxy once all of its standbys have finished their takeovers.
-- **Test:** `TestLoginDoesNotWaitForTheHandshakeOfAKilledProxy` for the fixed part.
+- **Tests:** `TestLoginDoesNotWaitForTheHandshakeOfAKilledProxy`, `TestDismissalFreesTheTokenOfALostProxy`, `TestLoginsAroundTheKillOfAProxy`.

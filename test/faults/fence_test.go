@@ -197,4 +197,5 @@ func TestClientsAreResetIfTheSuccessorDiesBeforeItsClaim(t *testing.T) {
 		}
 		return nil
 	})
+	testenv.WaitUntil(t, "the reset sessions have ended", func() bool { return c.countEndedSessions() == len(clients) })
 }

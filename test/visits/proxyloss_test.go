@@ -6,9 +6,13 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/crypto/ssh"
+
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/lab"
+	"decoysplice/internal/lab/labtest"
 )
 
 func (v visitor) waitForGauge(node, name string, expected float64) {
@@ -94,4 +98,33 @@ func TestLongTranscriptIsHandedOffAfterATakeover(t *testing.T) {
 	testenv.RequireNoError(t, c.Kill("proxy-1"))
 	shell.expectLine(trigger, triggerReply)
 	shell.expectLine("wc -c < /tmp/f", fmt.Sprint(lineSize*lineCount))
+}
+
+// The grace period makes the owners keep a lost proxy's tokens for longer than a client waits.
+func TestLoginsAroundTheKillOfAProxy(t *testing.T) {
+	t.Parallel()
+	failpoints := labtest.BuildWithFailpoints(t)
+	c := startCluster(t, lab.Options{
+		Binary: failpoints.Binary, AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 1}, Sessions: config.Sessions{LeaseGracePeriod: 6 * clientTimeout},
+	})
+	v := c.newVisitor(t, "ssh")
+	first, returning, unauthenticated := v.withSource(1), v.withSource(2), v.withSource(3)
+	c.RunCLI(t, "drain", "proxy-2", "--wait")
+	unauthenticated.dial(1)
+	v.waitForGauge("agent-1", "visits_owned", 1)
+	returning.expectOnce(trigger+" > /tmp/f", "")
+	v.openClient().expectLine("echo up", "up")
+	v.waitForGauge("proxy-1", "sessions_checkpointed", 1)
+
+	failpoints.SetText("after-login=proxy-1", "1s")
+	cheap, full := first.openMultiplexer(), returning.openMultiplexer()
+	testenv.RequireNoError(t, c.Kill("proxy-1"))
+	for client, expected := range map[*ssh.Client]string{cheap.client: "", full.client: triggerReply + "\n"} {
+		output, err := runExec("touch /tmp/f; cat /tmp/f", "")(client)
+		testenv.RequireNoError(t, err)
+		expectEqual(t, output, expected)
+	}
+	c.RunCLI(t, "drain", "proxy-2", "--undo")
+	testenv.WaitUntil(t, "proxy-2 serves", func() bool { return v.withSource(4).runOnce("echo up") == "up" })
+	unauthenticated.expectOnce("echo up", "up")
 }

@@ -67,7 +67,7 @@ func NewFlowSet(flows []Flow) map[Flow]bool {
 // The installed rules must fence it.
 func (s *flowSwitch) handleLoss(ctx context.Context, lost flowtable.Proxy, hasExited bool) {
 	loss, isDead := Loss{Proxy: lost.Name, Time: time.Now(), Flows: listFlowsOf(lost), HasExited: hasExited}, s.getHealth(lost) == flowtable.Dead
-	if len(loss.Flows) > 0 {
+	if len(loss.Flows) > 0 || hasExited { // The report of the loss follows the takeovers of other switches' flows too.
 		loss.TakenFlows = s.offerFlows(ctx, lost, loss)
 		loss.Flows = subtractFlows(loss.Flows, loss.TakenFlows)
 	}

@@ -194,9 +194,8 @@ func (a *restoredSession) Start() {
 func (a *restoredSession) runSession(reportTracked func()) {
 	r, c, s := a.relay, a.connection, a.server
 	defer reportTracked()
-	defer c.releaseLog()
 	reason := "panic"
-	defer func() { c.Record(event.Close{Reason: reason}) }()
+	defer func() { c.closeLog(reason) }()
 	defer r.recoverPanic()
 	defer c.socket.closeAtOnce()
 	defer s.admission.releaseOccupant(c)

@@ -21,7 +21,7 @@ const finalWriteTimeout = 5 * time.Second
 // capturedConn is the attacker's socket under the output commit rule: nothing is sent
 // until everything that was read is durable on two machines. Every adapter does its I/O
 // through it, so the rule also covers handshakes, echo and errors. In the handshake,
-// Write waits for that. Afterwards it queues its data for the relay's next commit.
+// Write waits for that. From the success of the login on, it queues its data for the relay's next commit.
 type capturedConn struct {
 	*gate.Conn
 	ctx    context.Context
@@ -31,10 +31,13 @@ type capturedConn struct {
 	capacityContext           context.Context
 	cancelCapacityWait        context.CancelCauseFunc
 	capacityWait, barrierWait waitCounter
-	// writeMutex keeps the handshake's writes from interleaving, and guards the change of committer.
+	// writeMutex keeps the handshake's writes from interleaving, and guards loginReply and the change of committer.
 	writeMutex sync.Mutex
-	committer  atomic.Pointer[relay]
-	queue      sendQueue
+	// isLoginAccepted makes the rest of the handshake write to loginReply.
+	isLoginAccepted atomic.Bool
+	loginReply      []byte
+	committer       atomic.Pointer[relay]
+	queue           sendQueue
 	// barrier is the sequence number that must be durable before a write.
 	barrier atomic.Uint64
 	// wireSize counts the logged bytes.
@@ -68,9 +71,30 @@ func (c *capturedConn) waitForCapacity() error {
 	return nil
 }
 
+func (c *capturedConn) prepareRead() error {
+	if err := c.sendLoginReply(); err != nil {
+		return err
+	}
+	return c.waitForCapacity()
+}
+
+// sendLoginReply serves a handshake that continues or fails after its login was accepted.
+func (c *capturedConn) sendLoginReply() (err error) {
+	if !c.isLoginAccepted.Load() {
+		return nil
+	}
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if len(c.loginReply) > 0 {
+		_, err = c.writeDirectly(c.loginReply)
+	}
+	c.loginReply = nil
+	return err
+}
+
 func (c *capturedConn) Read(buffer []byte) (int, error) {
 	defer c.ResumeReader()
-	if err := c.waitForCapacity(); err != nil {
+	if err := c.prepareRead(); err != nil {
 		return 0, err
 	}
 	length, err := c.Conn.Read(buffer)
@@ -81,7 +105,7 @@ func (c *capturedConn) Read(buffer []byte) (int, error) {
 // ReadBuffer implements netio.BufferReader.
 func (c *capturedConn) ReadBuffer() (*netio.Buffer, int, error) {
 	defer c.ResumeReader()
-	if err := c.waitForCapacity(); err != nil {
+	if err := c.prepareRead(); err != nil {
 		return nil, 0, err
 	}
 	buffer, length, err := c.Conn.ReadBuffer()
@@ -110,6 +134,9 @@ func (c *capturedConn) setCommitter(r *relay) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	c.committer.Store(r)
+	c.isLoginAccepted.Store(false)
+	_, _ = c.writeToQueue(r, c.loginReply) // It fails only after a close.
+	c.loginReply = nil
 }
 
 func (c *capturedConn) Write(data []byte) (int, error) {
@@ -117,9 +144,18 @@ func (c *capturedConn) Write(data []byte) (int, error) {
 	r := c.committer.Load()
 	if r == nil {
 		defer c.writeMutex.Unlock()
+		if c.isLoginAccepted.Load() {
+			c.loginReply = append(c.loginReply, data...)
+			return len(data), nil
+		}
 		return c.writeDirectly(data)
 	}
-	if c.writeMutex.Unlock(); len(data) == 0 {
+	c.writeMutex.Unlock()
+	return c.writeToQueue(r, data)
+}
+
+func (c *capturedConn) writeToQueue(r *relay, data []byte) (int, error) {
+	if len(data) == 0 {
 		return 0, nil
 	}
 	isFirst, err := c.queue.appendData(data)
@@ -199,6 +235,7 @@ func (r *relay) sendReleased() {
 
 // Close is an adapter's. It first sends the queued bytes.
 func (c *capturedConn) Close() error {
+	_ = c.sendLoginReply() // The connection closes in either case.
 	if r := c.committer.Load(); r != nil && !c.queue.isWritten() {
 		r.endReplication()
 		defer time.AfterFunc(finalWriteTimeout, c.queue.close).Stop()

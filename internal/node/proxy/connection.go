@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/cluster/rules"
@@ -20,8 +21,12 @@ import (
 	"decoysplice/internal/protocol/event"
 )
 
-// refusalTimeout bounds the conversation with a connection that is past a limit.
-const refusalTimeout = 2 * time.Second
+const (
+	// refusalTimeout bounds the conversation with a connection that is past a limit.
+	refusalTimeout = 2 * time.Second
+	// successorRecordTimeout lets a successor's first record precede the former owner's close, which then needs no retraction.
+	successorRecordTimeout = 5 * time.Second
+)
 
 // connection is one attacker connection. It is the adapter's protocol.Host.
 type connection struct {
@@ -70,13 +75,12 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 		Source: source, Target: target, StartTime: time.Now(), Seed: rand.Uint64(), GrantsCredits: true,
 		HasExternalMachines: hasExternalMachines(current.deployment, personaName, protocolName), OmitsPayloads: current.deployment.ReturnTTL == 0,
 	}, s.capture.OpenStream(sessionID))
-	defer c.releaseLog()
 	s.metrics.sessions.Increment(protocolName)
 	c.Record(event.Connect{Protocol: protocolName, Persona: personaName, Proxy: s.node.Name, Source: source, Target: target})
-	c.Record(event.Close{Reason: c.runSession(ctx, socket)})
+	c.closeLog(c.runSession(ctx, socket))
 }
 
-// newConnection returns a connection without a gate. The caller must call releaseLog.
+// newConnection returns a connection without a gate. The caller must call closeLog or releaseLog.
 func (s *server) newConnection(ctx context.Context, current *settings, socket *net.TCPConn, binding protocol.Binding, log *writer.Stream) *connection {
 	c := &connection{server: s, tcp: socket, settings: current, binding: binding, profile: current.profiles[binding.Persona], adapter: current.adapters[binding.Protocol]}
 	c.arrivalTime, c.socket.queue.changed.L = time.Now(), &c.socket.queue.mutex
@@ -84,6 +88,21 @@ func (s *server) newConnection(ctx context.Context, current *settings, socket *n
 	c.socket.ctx, c.socket.cancel = context.WithCancelCause(context.WithoutCancel(ctx)) // trackConnection ends it.
 	c.socket.capacityContext, c.socket.cancelCapacityWait = context.WithCancelCause(c.socket.ctx)
 	return c
+}
+
+// closeLog records the end of the session. For one that has moved, that record counts only if the successor
+// has logged nothing, since readers ignore the close of an earlier epoch.
+func (c *connection) closeLog(reason string) {
+	if c.hasMoved.Load() {
+		log := c.socket.log
+		time.AfterFunc(failpoint.Override("successor-record-timeout", successorRecordTimeout), func() {
+			log.AppendEvent(event.Close{Reason: errProxyLost.Error()})
+			log.ScheduleFlush()
+		})
+	} else {
+		c.Record(event.Close{Reason: reason})
+	}
+	c.releaseLog()
 }
 
 func (c *connection) releaseLog() {
@@ -143,6 +162,7 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 		return "handshake: " + err.Error()
 	}
 	c.binding.Login = login
+	failpoint.Reach("after-login", c.server.node.Name)
 	if err := c.enterVisit(); err != nil {
 		attacker.Close()
 		return "visit: " + err.Error()
@@ -200,6 +220,9 @@ func (c *connection) Record(details event.Event) {
 		c.socket.raiseBarrier(c.socket.log.AppendEvent(details))
 		if command, isCommand := details.(event.Command); isCommand {
 			c.tagCommand(command.Text)
+		}
+		if login, isLogin := details.(event.Login); isLogin && login.Success && c.socket.committer.Load() == nil {
+			c.socket.isLoginAccepted.Store(true)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/link"
 	"decoysplice/internal/node/proxy/pool"
 	"decoysplice/internal/protocol"
@@ -169,7 +170,7 @@ func (l *leg) discardReadInputs() {
 func (r *relay) saveLegsLocked() (saved []savedLeg, _ error) {
 	for _, l := range r.legs {
 		if l.lease == nil && l.id == 0 && r.visit.lease != nil {
-			return nil, errors.New("the lease in the visit's slot is not attached yet")
+			return nil, fmt.Errorf("the lease in the visit's slot is not attached yet: %w", snapshot.ErrBusy)
 		}
 		next := savedLeg{id: l.id}
 		if !r.isSavedLocked(l.id) {

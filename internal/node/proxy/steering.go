@@ -92,6 +92,7 @@ func (s *server) handleSwitchCalls(mux *http.ServeMux) {
 		if !loss.HasExited && s.isLiveOnAnySwitch(ctx, loss.Proxy) {
 			return struct{}{}, fmt.Errorf("a switch still reaches %s", loss.Proxy)
 		}
+		go s.dismissProxy(loss.Proxy, loss.Time)
 		return struct{}{}, s.recordLoss(ctx, loss)
 	})
 	steer.AbortFlows.Handle(mux, s.abortFlows)
@@ -105,8 +106,20 @@ func (s *server) recordLoss(ctx context.Context, loss steer.Loss) error {
 	return stream.WaitDurable(ctx, stream.AppendEvent(event.ProxyLoss{Proxy: loss.Proxy, Before: loss.Time}))
 }
 
+// dismissProxy follows the takeovers of a lost proxy.
+func (s *server) dismissProxy(proxyName string, lossTime time.Time) {
+	// joinDelay lets the requests of the adopted sessions reach the owners of their visits first.
+	const joinDelay = 500 * time.Millisecond
+	if sleep.For(s.moves.ctx, joinDelay) {
+		s.visits.DismissProxy(s.moves.ctx, proxyName, lossTime)
+	}
+}
+
 func (s *server) abortFlows(_ context.Context, caller string, loss steer.Loss) (struct{}, error) {
 	isReset, lossTime := steer.NewFlowSet(loss.Flows), time.Now().Add(-loss.Age)
+	if loss.HasExited {
+		go s.dismissProxy(s.node.Name, s.startTime)
+	}
 	for key := range s.connections.Range {
 		switch c := key.(*connection); {
 		case s.isOnOtherSwitch(c.getFlow(), caller): // The flow may have moved to caller, which reset it.

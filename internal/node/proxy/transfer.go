@@ -142,7 +142,7 @@ func (c *connection) handleStop() {
 	}
 }
 
-// dropSession ends a session that has another owner, without a record. That owner may
+// dropSession ends a session that has another owner, without a packet. That owner may
 // not have reached the agents yet, so the decoys wait for it for one grace period.
 func (c *connection) dropSession() {
 	c.keepsLeases.Store(true)

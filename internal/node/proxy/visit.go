@@ -66,6 +66,7 @@ func (s *server) startVisits(ctx context.Context, credentials *pki.Credentials) 
 }
 
 func (s *server) dialVisitOwner(ctx context.Context, ownerName string, binding protocol.Binding) (protocol.Conn, error) {
+	binding.Proxy = s.node.Name
 	request := link.OpenRequest{Binding: binding, JoinsVisit: true, Replaceable: true}
 	if node, found := s.settings.Load().witnessCandidates[ownerName]; found {
 		return s.witnesses.Open(ctx, node.Role, node.Address, request)
