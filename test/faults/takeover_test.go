@@ -1,7 +1,6 @@
 package faults_test
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
@@ -177,12 +176,8 @@ func TestOverloadedProxyGivesItsSessionsAway(t *testing.T) {
 	failpoints.Override("log-latency", 0)
 	c := startWithFailpoints(t, failpoints, lab.Options{ProxyCount: 4})
 	clients := c.startSessions(60, sender, trigger)["proxy-1"]
-	// Sessions with a CBC suite cannot move, and must not keep the others.
+	// Sessions in a TLS handshake cannot move, and must not keep the others.
 	unmovable := c.startSessions(60, exchange{"STARTTLS", "220 2.0.0 Ready to start TLS"})["proxy-1"]
-	for _, staying := range unmovable {
-		secured := tls.Client(staying.Conn, &tls.Config{InsecureSkipVerify: true, MaxVersion: tls.VersionTLS12, CipherSuites: []uint16{tls.TLS_ECDHE_RSA_WITH_AES_128_CBC_SHA}})
-		testenv.RequireNoError(t, secured.Handshake())
-	}
 	failpoints.Override("load-percent=proxy-1", 100)
 	stopLoad := keepBusy(t, clients, 100*time.Millisecond)
 	testenv.WaitUntil(t, "the proxy has no movable session", func() bool { return c.readProxyGauge("proxy-1", "sessions_active") == len(unmovable) })

@@ -2,11 +2,13 @@ package wire
 
 import (
 	"bytes"
+	"crypto/aes"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 
 	"decoysplice/internal/base/snapshot"
@@ -37,7 +39,7 @@ type tlsServer struct {
 	// handshakeMutex is held during the handshake, and mutex guards stream.
 	handshakeMutex, mutex sync.Mutex
 	// stream is nil until the handshake has ended. Then it is a recordLayer, or
-	// the tls.Conn if that has failed or has a CBC suite.
+	// the tls.Conn if that has failed.
 	stream       io.ReadWriteCloser
 	handshakeErr error
 }
@@ -79,7 +81,7 @@ func (s *tlsServer) Handshake() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.stream = conn
-	if s.handshakeErr == nil && suite.isAEAD() {
+	if s.handshakeErr == nil {
 		s.stream = observer.buildRecordLayer(suite, keys)
 	}
 	return s.handshakeErr
@@ -112,11 +114,8 @@ func (s *tlsServer) Close() error {
 
 // PrepareSnapshot implements snapshot.Preparer.
 func (s *tlsServer) PrepareSnapshot(encode func()) error {
-	switch s.getStream().(type) {
-	case nil:
+	if _, isEstablished := s.getStream().(*recordLayer); !isEstablished {
 		return errors.New("the state of a TLS handshake cannot be serialized")
-	case *tls.Conn:
-		return errors.New("the state of TLS with a CBC cipher suite cannot be serialized")
 	}
 	encode()
 	return nil
@@ -130,6 +129,8 @@ type handshakeObserver struct {
 	// remainingSize is the unread part of the current record.
 	remainingSize            int
 	serverRandom, lastRecord []byte
+	// lastInput is the last cipher block that was read.
+	lastInput []byte
 }
 
 func (o *handshakeObserver) Read(buffer []byte) (length int, err error) {
@@ -140,6 +141,8 @@ func (o *handshakeObserver) Read(buffer []byte) (length int, err error) {
 	}
 	length = copy(buffer[:min(len(buffer), o.remainingSize)], o.reader.unread)
 	o.reader.unread, o.remainingSize = o.reader.unread[length:], o.remainingSize-length
+	o.lastInput = append(o.lastInput, buffer[:length]...)
+	o.lastInput = slices.Delete(o.lastInput, 0, max(len(o.lastInput)-aes.BlockSize, 0))
 	return length, err
 }
 
@@ -159,9 +162,13 @@ func (o *handshakeObserver) Write(records []byte) (int, error) {
 
 func (o *handshakeObserver) buildRecordLayer(suite tlsSuite, keys *keyRecorder) *recordLayer {
 	layer := &recordLayer{reader: o.reader}
-	if suite.version == tls.VersionTLS12 {
+	if suite.version < tls.VersionTLS13 {
 		layer.input, layer.output = suite.deriveKeys12(keys.secrets["CLIENT_RANDOM"], keys.clientRandom, o.serverRandom)
 		layer.input.sequence, layer.output.sequence = 1, 1 // after each Finished
+		if suite.isCBC() {
+			layer.input.chainIV(o.lastInput)
+			layer.output.chainIV(o.lastRecord)
+		}
 		return layer
 	}
 	layer.input, layer.output = suite.deriveKeys13(keys.secrets["CLIENT_TRAFFIC_SECRET_0"]), suite.deriveKeys13(keys.secrets["SERVER_TRAFFIC_SECRET_0"])

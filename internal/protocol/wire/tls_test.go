@@ -20,7 +20,7 @@ import (
 )
 
 // startEchoServer serves one connection, and replaces it with its snapshot after each read.
-func startEchoServer(t *testing.T, isSerializable bool) (address string, result <-chan error) {
+func startEchoServer(t *testing.T) (address string, result <-chan error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testenv.RequireNoError(t, err)
 	t.Cleanup(func() { listener.Close() })
@@ -37,11 +37,8 @@ func startEchoServer(t *testing.T, isSerializable bool) (address string, result 
 				return errors.Join(err, conn.Close())
 			}
 			encoded, err := snapshot.Encode(&conn, externals)
-			if isSerializable {
-				err = errors.Join(err, snapshot.Decode(encoded, &conn, externals))
-			}
-			if isSerializable != (err == nil) {
-				return errors.Join(errors.New("unexpected result of the snapshot"), err, socket.Close())
+			if err = errors.Join(err, snapshot.Decode(encoded, &conn, externals)); err != nil {
+				return errors.Join(err, socket.Close())
 			}
 			if _, err := conn.Write(buffer[:length]); err != nil {
 				return err
@@ -58,31 +55,48 @@ func TestTLSContinuesFromSnapshots(t *testing.T) {
 		if !strings.Contains(suite.Name, "ECDSA") && suite.ID != tls.TLS_AES_128_GCM_SHA256 {
 			continue
 		}
-		for _, tickets := range []tls.ClientSessionCache{nil, tls.NewLRUClientSessionCache(1)} {
-			address, result := startEchoServer(t, !strings.Contains(suite.Name, "CBC"))
-			client, err := tls.Dial("tcp", address, &tls.Config{
-				InsecureSkipVerify: true, CipherSuites: []uint16{suite.ID}, ClientSessionCache: tickets,
-				MinVersion: suite.SupportedVersions[0], MaxVersion: suite.SupportedVersions[0],
-			})
-			testenv.RequireNoError(t, err)
-			sent := bytes.Repeat([]byte("0123456\x00"), 5000)
-			_, writeErr := client.Write(sent)
-			closeErr := client.CloseWrite()
-			received, readErr := io.ReadAll(client)
-			serverErr := <-result
-			if err := errors.Join(writeErr, closeErr, readErr); err != nil || !bytes.Equal(received, sent) || !errors.Is(serverErr, io.EOF) {
-				t.Errorf("%s: %d of %d bytes returned, with the errors %v and %v", suite.Name, len(received), len(sent), err, serverErr)
+		for _, version := range suite.SupportedVersions {
+			for _, tickets := range []tls.ClientSessionCache{nil, tls.NewLRUClientSessionCache(1)} {
+				checkEcho(t, &tls.Config{InsecureSkipVerify: true, CipherSuites: []uint16{suite.ID}, ClientSessionCache: tickets, MinVersion: version, MaxVersion: version})
 			}
+		}
+	}
+}
+
+func checkEcho(t *testing.T, settings *tls.Config) {
+	address, result := startEchoServer(t)
+	client, err := tls.Dial("tcp", address, settings)
+	testenv.RequireNoError(t, err)
+	defer client.Close()
+	sent := bytes.Repeat([]byte("0123456\x00"), 5000)
+	_, writeErr := client.Write(sent)
+	closeErr := client.CloseWrite()
+	received, readErr := io.ReadAll(client)
+	serverErr := <-result
+	if err := errors.Join(writeErr, closeErr, readErr); err != nil || !bytes.Equal(received, sent) || !errors.Is(serverErr, io.EOF) {
+		t.Errorf("%s, %s: %d of %d bytes returned, with the errors %v and %v",
+			tls.VersionName(settings.MaxVersion), tls.CipherSuiteName(settings.CipherSuites[0]), len(received), len(sent), err, serverErr)
+	}
+}
+
+// The record layer lacks the suites that crypto/tls calls insecure.
+func TestInsecureSuitesAreRefused(t *testing.T) {
+	for _, suite := range tls.InsecureCipherSuites() {
+		address, _ := startEchoServer(t)
+		if client, err := tls.Dial("tcp", address, &tls.Config{InsecureSkipVerify: true, CipherSuites: []uint16{suite.ID}, MaxVersion: tls.VersionTLS12}); err == nil {
+			t.Errorf("%s was accepted", suite.Name)
 			client.Close()
 		}
 	}
 }
 
 func TestForgedRecordGetsAnAlert(t *testing.T) {
-	for forged, expected := range map[string]string{"\x17\x03\x03\x00\x01x": "bad record MAC", "\x17\x03\x03\xff\xff": "record overflow"} {
-		for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
-			address, _ := startEchoServer(t, true)
-			client, err := tls.Dial("tcp", address, &tls.Config{InsecureSkipVerify: true, MaxVersion: version})
+	for forged, expected := range map[string]string{
+		"\x17\x03\x03\x00\x01x": "bad record MAC", "\x17\x03\x03\x00\x30" + strings.Repeat("x", 0x30): "bad record MAC", "\x17\x03\x03\xff\xff": "record overflow",
+	} {
+		for version := uint16(tls.VersionTLS10); version <= tls.VersionTLS13; version++ {
+			address, _ := startEchoServer(t)
+			client, err := tls.Dial("tcp", address, &tls.Config{InsecureSkipVerify: true, MinVersion: version, MaxVersion: version})
 			testenv.RequireNoError(t, err)
 			_, writeErr := io.WriteString(client.NetConn(), forged)
 			_, err = client.Read(make([]byte, 1))
@@ -96,7 +110,7 @@ func TestForgedRecordGetsAnAlert(t *testing.T) {
 
 func TestOpenSSLUpdatesKeys(t *testing.T) {
 	for _, suite := range []string{"TLS_AES_256_GCM_SHA384", "TLS_CHACHA20_POLY1305_SHA256"} {
-		address, _ := startEchoServer(t, true)
+		address, _ := startEchoServer(t)
 		// The first group causes a HelloRetryRequest.
 		client := exec.CommandContext(t.Context(), testenv.RequireProgram(t, "openssl"), "s_client", "-brief", "-connect", address, "-ciphersuites", suite, "-groups", "X448:X25519")
 		input, inputErr := client.StdinPipe()

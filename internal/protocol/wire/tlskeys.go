@@ -1,10 +1,13 @@
 package wire
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/hmac"
+	"crypto/md5"
+	"crypto/sha1"
 	"crypto/sha256"
 	"crypto/sha512"
 	"crypto/subtle"
@@ -33,7 +36,9 @@ type tlsSuite struct {
 }
 
 func (s tlsSuite) isChaCha() bool { return strings.Contains(s.name, "CHACHA20") }
-func (s tlsSuite) isAEAD() bool   { return s.isChaCha() || strings.Contains(s.name, "GCM") }
+
+// isCBC covers all other suites that crypto/tls accepts by default. Each has AES and HMAC-SHA1.
+func (s tlsSuite) isCBC() bool { return strings.HasSuffix(s.name, "_CBC_SHA") }
 
 func (s tlsSuite) newHash() hash.Hash {
 	if strings.HasSuffix(s.name, "SHA384") {
@@ -64,21 +69,41 @@ func (s tlsSuite) expandLabel(secret []byte, label string, size int) []byte {
 	return expanded
 }
 
-// deriveKeys12 is the key expansion of RFC 5246, section 6.3.
-func (s tlsSuite) deriveKeys12(masterSecret, clientRandom, serverRandom []byte) (input, output *recordCipher) {
-	keySize, ivSize := s.getKeySize(), nonceSize-s.getExplicitNonceSize()
+// expandSecret is P_hash of RFC 5246, section 5.
+func expandSecret(newHash func() hash.Hash, secret, seed []byte, size int) (expanded []byte) {
 	computeMAC := func(data []byte) []byte {
-		mac := hmac.New(s.newHash, masterSecret)
+		mac := hmac.New(newHash, secret)
 		mac.Write(data)
 		return mac.Sum(nil)
 	}
-	seed := slices.Concat([]byte("key expansion"), serverRandom, clientRandom)
-	var block []byte
-	for chain := computeMAC(seed); len(block) < 2*(keySize+ivSize); chain = computeMAC(chain) {
-		block = append(block, computeMAC(slices.Concat(chain, seed))...)
+	for chain := computeMAC(seed); len(expanded) < size; chain = computeMAC(chain) {
+		expanded = append(expanded, computeMAC(slices.Concat(chain, seed))...)
 	}
-	ivs := block[2*keySize:]
-	return &recordCipher{suite: s, key: block[:keySize], iv: ivs[:ivSize]}, &recordCipher{suite: s, key: block[keySize : 2*keySize], iv: ivs[ivSize : 2*ivSize]}
+	return expanded[:size]
+}
+
+// computePRF is that of RFC 5246, or before TLS 1.2 that of RFC 2246. The secret has an even size.
+func (s tlsSuite) computePRF(secret, seed []byte, size int) []byte {
+	if s.version == tls.VersionTLS12 {
+		return expandSecret(s.newHash, secret, seed, size)
+	}
+	result := expandSecret(md5.New, secret[:len(secret)/2], seed, size)
+	subtle.XORBytes(result, result, expandSecret(sha1.New, secret[len(secret)/2:], seed, size))
+	return result
+}
+
+// deriveKeys12 is the key expansion of RFC 5246, section 6.3. A CBC suite also needs chainIV.
+func (s tlsSuite) deriveKeys12(masterSecret, clientRandom, serverRandom []byte) (input, output *recordCipher) {
+	macKeySize, keySize, ivSize := 0, s.getKeySize(), nonceSize-s.getExplicitNonceSize()
+	if s.isCBC() {
+		macKeySize, ivSize = sha1.Size, 0
+	}
+	block := bytes.NewBuffer(s.computePRF(masterSecret, slices.Concat([]byte("key expansion"), serverRandom, clientRandom), 2*(macKeySize+keySize+ivSize)))
+	input, output = &recordCipher{suite: s}, &recordCipher{suite: s}
+	input.macKey, output.macKey = block.Next(macKeySize), block.Next(macKeySize)
+	input.key, output.key = block.Next(keySize), block.Next(keySize)
+	input.iv, output.iv = block.Next(ivSize), block.Next(ivSize)
+	return input, output
 }
 
 // recordCipher protects the records of one direction.
@@ -86,8 +111,10 @@ type recordCipher struct {
 	suite tlsSuite
 	// secret is the traffic secret of TLS 1.3.
 	secret, key, iv []byte
-	sequence        uint64
-	aead            cipher.AEAD `snapshot:"-"`
+	// macKey is that of a CBC suite.
+	macKey   []byte
+	sequence uint64
+	aead     cipher.AEAD `snapshot:"-"`
 }
 
 func (s tlsSuite) deriveKeys13(secret []byte) *recordCipher {
@@ -126,6 +153,9 @@ func (c *recordCipher) buildAdditionalData(header []byte, plaintextSize int) []b
 }
 
 func (c *recordCipher) appendRecord(output []byte, contentType byte, content []byte) []byte {
+	if c.suite.isCBC() {
+		return c.appendCBCRecord(output, contentType, content)
+	}
 	if c.suite.version == tls.VersionTLS13 {
 		content, contentType = append(slices.Clip(content), contentType), contentApplicationData
 	}
@@ -139,6 +169,9 @@ func (c *recordCipher) appendRecord(output []byte, contentType byte, content []b
 
 // openRecord decrypts in place.
 func (c *recordCipher) openRecord(record []byte) (contentType byte, content []byte, err error) {
+	if c.suite.isCBC() {
+		return c.openCBCRecord(record)
+	}
 	nonce, explicitSize, body := c.buildNonce(), c.suite.getExplicitNonceSize(), record[recordHeaderSize:]
 	body = body[copy(nonce[nonceSize-explicitSize:], body):]
 	content, err = c.getAEAD().Open(body[:0], nonce, body, c.buildAdditionalData(record, len(body)-c.getAEAD().Overhead()))

@@ -61,7 +61,7 @@ func getRecordSize(header []byte) int {
 	return recordHeaderSize + int(binary.BigEndian.Uint16(header[3:]))
 }
 
-// recordLayer is the server side of TLS 1.2 and 1.3 after the handshake. Unlike
+// recordLayer is the server side of TLS after the handshake. Unlike
 // that of crypto/tls, its state can move to another process.
 type recordLayer struct {
 	// Read owns these fields.
@@ -117,7 +117,7 @@ func (l *recordLayer) readRecord() error {
 
 func (l *recordLayer) handleHandshake(message []byte) error {
 	switch {
-	case l.input.suite.version == tls.VersionTLS12:
+	case l.input.suite.version < tls.VersionTLS13:
 		return l.sendRecords(contentAlert, []byte{levelWarning, alertNoRenegotiation})
 	case string(message) == keyUpdateHeader+"\x00":
 		l.input.updateKeys()
