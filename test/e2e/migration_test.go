@@ -25,6 +25,7 @@ import (
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/lab"
+	"decoysplice/internal/lab/labtest"
 )
 
 const migrationRules = `{version: 1, hold_timeout_ms: 60000, escalate: {smtp: [trigger], modbus: ['^10'], s7comm: ['^05.*7e57$']},
@@ -149,11 +150,26 @@ func (c *cluster) expectWholeSessions(t *testing.T, sessionCount, minFullCount i
 	}
 }
 
+func prependField(file, typeName string) labtest.Replacement {
+	header := "type " + typeName + " struct {"
+	return labtest.Replacement{File: "internal/" + file, Old: header, New: header + "\nadded struct{ count int16; names []string }"}
+}
+
+// otherStructs changes the state of a session in each of its layers.
+var otherStructs = []labtest.Replacement{
+	prependField("dataplane/gate/state.go", "State"), prependField("protocol/ssh/conn.go", "serverConn"), prependField("session/machine.go", "Machine"),
+	prependField("node/proxy/checkpoint.go", "checkpoint"), prependField("node/proxy/checkpoint.go", "conversation"), prependField("node/proxy/legstate.go", "legPosition"),
+}
+
 func TestDrainMovesEverySession(t *testing.T) {
 	t.Parallel()
 	for _, mode := range []config.GateMode{config.GateEBPF, config.GateNFQueue} {
 		t.Run(string(mode), func(t *testing.T) {
 			t.Parallel()
+			var builds []string
+			if mode == config.GateEBPF { // The second drain is an upgrade, and the third a downgrade.
+				builds = []string{labtest.Build(t, otherStructs...), labtest.Build(t)}
+			}
 			c, clients := startMovingCluster(t, lab.Options{SwitchCount: 2, ProxyCount: 2, Sessions: config.Sessions{AckGate: mode}})
 			finishTransfers := c.startTransfers(t)
 			for round, name := range []string{"proxy-1", "proxy-2", "proxy-1"} {
@@ -163,6 +179,9 @@ func TestDrainMovesEverySession(t *testing.T) {
 					}
 					c.RunCLI(t, "drain", name, "--wait")
 					testenv.WaitUntil(t, name+" has no session", func() bool { return c.readGauge(t, name, "sessions_active") == 0 })
+					if round < len(builds) {
+						testenv.RequireNoError(t, os.Rename(builds[round], c.Binary))
+					}
 					testenv.RequireNoError(t, c.Restart(name))
 				})
 				c.RunCLI(t, "health", name, "--wait", "1m")

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"encoding/binary"
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -93,7 +94,9 @@ func (d *decoder) convertValues(first unsafe.Pointer, l *layout, count int, fing
 	}
 	targets := make([]*part, len(fields))
 	if l != nil {
-		l.matchFields(fields, targets)
+		var err error
+		targets, err = l.matchFields(fields)
+		requireNoError(err)
 	}
 	for valueIndex := range uintptr(count) {
 		for index, field := range fields {
@@ -108,8 +111,8 @@ func (d *decoder) convertValues(first unsafe.Pointer, l *layout, count int, fing
 
 // matchFields finds the leaf for each of written. A type that has both lost and gained fields may have
 // had one renamed or moved, whose value must not be dropped.
-func (l *layout) matchFields(written []Field, targets []*part) {
-	matchCount, unknownIndex := 0, -1
+func (l *layout) matchFields(written []Field) ([]*part, error) {
+	targets, matchCount, unknownIndex := make([]*part, len(written)), 0, -1
 	for index, field := range written {
 		isRemoved := func(path string) bool { return field.Path == path || strings.HasPrefix(field.Path, path+".") }
 		if leafIndex := slices.IndexFunc(l.leaves, func(leaf part) bool { return leaf.Path == field.Path }); leafIndex >= 0 {
@@ -119,8 +122,13 @@ func (l *layout) matchFields(written []Field, targets []*part) {
 		}
 	}
 	if unknownIndex >= 0 && matchCount < len(l.leaves) {
-		failf("type %s has new fields, and lacks the field %q of the snapshot", l.valueType, written[unknownIndex].Path)
+		return nil, fmt.Errorf("type %s has new fields, and lacks the field %q of the snapshot", l.valueType, written[unknownIndex].Path)
 	}
+	return targets, nil
+}
+
+func newKindError(written Field, target *part) error {
+	return fmt.Errorf("field %s has kind %d and size %d in the snapshot, expected type %s", target.Path, written.Kind, written.Size, target.valueType)
 }
 
 func (d *decoder) convertField(address unsafe.Pointer, target *part, written Field) {
@@ -143,7 +151,7 @@ func (d *decoder) convertField(address unsafe.Pointer, target *part, written Fie
 			failf("the value %#x of field %s does not fit in type %s", number, target.Path, target.valueType)
 		}
 	default:
-		failf("field %s has kind %d and size %d in the snapshot, expected type %s", target.Path, written.Kind, written.Size, target.valueType)
+		requireNoError(newKindError(written, target))
 	}
 }
 

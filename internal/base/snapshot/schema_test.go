@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"os"
 	"reflect"
 	"testing"
 	"time"
@@ -49,17 +50,53 @@ func convertState(t *testing.T, written, read any) error {
 	return codec.Decode(encoded, read)
 }
 
-func TestBuildsWithOtherStructsExchangeState(t *testing.T) {
+func buildEarlierState() *earlierState {
 	Register(time.Second)
-	removed := &node{data: []byte("data"), start: time.Unix(1, 2), value: time.Hour, err: errors.New("cause")}
+	removed := &node{data: []byte("data"), start: time.Unix(1, 2).UTC(), value: time.Hour, err: errors.New("cause")}
 	removed.next = removed
 	items := []*earlierItem{{count: -2, name: "a", removed: removed}, {count: 3, name: "b"}}
-	var later laterState
-	testenv.RequireNoError(t, convertState(t, &earlierState{items: items, first: items[1], sizes: map[string]uint8{"c": 200}, oldName: true}, &later))
+	return &earlierState{items: items, first: items[1], sizes: map[string]uint8{"c": 200}, oldName: true}
+}
+
+func checkLaterState(t *testing.T, later laterState) {
 	expected := laterState{newName: true, sizes: map[string]int{"c": 200}, items: []*laterItem{{name: "a", count: -2}, {name: "b", count: 3}}, first: &laterItem{name: "b", count: 3}}
 	if !reflect.DeepEqual(later, expected) || later.first != later.items[1] {
 		t.Fatalf("decoded %+v, expected %+v", later, expected)
 	}
+}
+
+// The file has buildEarlierState in the first version of the encoding, and must not change.
+func TestStoredEncodingIsReadable(t *testing.T) {
+	var stored struct {
+		Schema   Schema
+		Encoding []byte
+	}
+	content, err := os.ReadFile("testdata/earlier-state.json")
+	testenv.RequireNoError(t, errors.Join(err, json.Unmarshal(content, &stored)))
+	Register(time.Second)
+	codec := Codec{WriterSchema: stored.Schema}
+	var same earlierState
+	var later laterState
+	testenv.RequireNoError(t, errors.Join(codec.Decode(stored.Encoding, &same), codec.Decode(stored.Encoding, &later)))
+	checkLaterState(t, later)
+	decoded, decodedErr := Encode(&same)
+	expected, expectedErr := Encode(buildEarlierState())
+	if err := errors.Join(decodedErr, expectedErr); err != nil || !bytes.Equal(decoded, expected) {
+		t.Errorf("the decoded state is %x, expected %x (error: %v)", decoded, expected, err)
+	}
+}
+
+// checkDescription gives the type of read the name of that of written.
+func checkDescription(written, read any) error {
+	description, name := Describe([]any{written}, nil), reflect.TypeOf(read).Elem().String()
+	description.Entries, description.Types[name] = []string{name}, description.Types[reflect.TypeOf(written).Elem().String()]
+	return description.CheckReadable(read)
+}
+
+func TestBuildsWithOtherStructsExchangeState(t *testing.T) {
+	var later laterState
+	testenv.RequireNoError(t, errors.Join(convertState(t, buildEarlierState(), &later), checkDescription(&earlierState{}, &later)))
+	checkLaterState(t, later)
 	var earlier struct{ items []*struct{ count int16 } }
 	later.items[0].added = []byte("added")
 	testenv.RequireNoError(t, convertState(t, &later, &earlier))
@@ -79,6 +116,9 @@ func TestIncompatibleFieldsAreRefused(t *testing.T) {
 	for _, pair := range cases {
 		if convertState(t, pair[0], pair[1]) == nil {
 			t.Errorf("%#v was decoded as %#v", pair[0], pair[1])
+		}
+		if checkDescription(pair[0], pair[1]) == nil {
+			t.Errorf("%T is said to be readable as %T", pair[0], pair[1])
 		}
 	}
 }

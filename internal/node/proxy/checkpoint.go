@@ -68,6 +68,8 @@ type conversation struct {
 	machine        *session.Machine
 }
 
+var stateRoots = []any{&checkpoint{}, &origin{}, &conversation{}}
+
 // stateFormat tells a standby how to read a build's checkpoints.
 type stateFormat struct {
 	Version int             `json:"version"`
@@ -75,7 +77,7 @@ type stateFormat struct {
 }
 
 func encodeStateFormat() []byte {
-	encoded, _ := json.Marshal(stateFormat{stateVersion, snapshot.DeriveSchema(&checkpoint{}, &origin{}, &conversation{})}) // It is plain data.
+	encoded, _ := json.Marshal(stateFormat{stateVersion, snapshot.DeriveSchema(stateRoots...)}) // It is plain data.
 	return encoded
 }
 
