@@ -12,7 +12,8 @@ Fixed for evictions, for a stop or a crash of the host's process, and by [archiv
 - **Fix for a crash:** a retained slot has a record in the store. For a sandbox it names a listening socket that process 1 holds. If its control socket closes, process 1 ends the programs and waits, and the host's next process connects and saves the files. For a controller, the record holds the memory, and is replaced before each reply. Records are not synced, so those of an earlier boot are ignored. One that cannot be written is removed.
 - **Fix for long paths:** from 1,024 bytes on, an archive has a directory's files in a nested tree with relative paths. Earlier archives are read unchanged.
 - **Fix for `MEMORY` tables:** their rows are written to files before a snapshot or a shutdown, and loaded after the start, without triggers. `CHECKSUM TABLE` must then agree. Only the archive's header makes a dump valid, so a crash never revives an older one. A first version wrote the columns as they are, which did not load again; strings are now hexadecimal.
-- **Open:** a slot is lost, and its visit refused, beyond the bound on disk space, on a whole machine, with [rows that only memory holds](reboots-2.md) when its host's process crashes, and if its host's machine fails while it has no current archive. A periodic snapshot of a busy slot saves nothing, since an older state must be refused. That case would need a synchronous replica of each write.
+- **Fix for `MEMORY` tables at a crash:** process 1 runs that dump by itself before it ends the programs, for up to 10 s. The record has a random id, which only a complete dump writes to the files. The first version failed in a lab: without a seccomp listener, the server's `opendir` returns `ENOSYS`. Process 1 now keeps a copy of the listener, and lets `openat` continue meanwhile.
+- **Open:** a slot is lost, and its visit refused, beyond the bound on disk space, on a whole machine, and if its host's machine fails while it has no current archive. A periodic snapshot of a busy slot saves nothing, since an older state must be refused. That case would need a synchronous replica of each write.
 - **Rejected for a suspension:** copying a running database, whose crash recovery empties unlogged tables and advances sequences; and tar, for which Go writes no sparse files or sockets.
 - **Cost:** on a busy machine, a login and a read took 0.2 s at the median for SSH and MariaDB, with two thirds of the visits on disk. A restored slot has new inode numbers, change times and counters. After a crash, programs that ignore `SIGTERM` run for 3 s (20 s in a database's slot) without recording or a memory limit. Each write to a controller replaces a file of up to 18 KiB.
 - **Evidence,** before the fix for other state: `field.yaml` at scale 0.03 for 8 minutes, with so few descriptors that hosts had no spare resources, ended with 407 visits on disk and no violation, in only 4 reads of state. It lost 19 visits, 16 with programs and 3 with cron jobs, and 23 of their logins were refused. 180 visits that each read back a counter, with 60 slots in memory and two restarts each of the agent and the host, had no wrong read in 2,929 connections.

@@ -14,7 +14,7 @@ import (
 
 func TestRealServersKeepTheirWritesThroughCrashesOfTheirHost(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, lab.Options{Real: true, AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 1, "s7comm": 1, "postgres": 1}})
+	c := startCluster(t, lab.Options{Real: true, AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 1, "s7comm": 1, "postgres": 1, "mysql": 1}})
 	v, controller, database := c.newVisitor(t, "ssh"), c.newVisitor(t, "s7comm"), c.newVisitor(t, "postgres")
 	exchangeS7 := func(request string) string {
 		socket := controller.dial(1)[0]
@@ -24,21 +24,25 @@ func TestRealServersKeepTheirWritesThroughCrashesOfTheirHost(t *testing.T) {
 		return controller.exchangeFrame(socket, request)
 	}
 	database.expectOnce("CREATE UNLOGGED TABLE t (v int)", "")
+	mysql := c.newVisitor(t, "mysql")
+	mysql.expectOnce("CREATE TABLE scratch.t (v int) ENGINE=MEMORY", "")
 	for round := 1; round <= 2; round++ {
 		word := fmt.Sprintf("%04d", round)
 		exchangeS7(writeWord + word)
 		expectContains(t, exchangeS7(readWord), "ff040010"+word)
 		database.expectOnce(fmt.Sprintf("INSERT INTO t VALUES (%d)", round), "")
+		mysql.expectOnce(fmt.Sprintf("INSERT INTO scratch.t VALUES (%d)", round), "")
 		value := v.openClient().runLine(startDaemon + "head -c 9 /dev/urandom | base64 | tee /tmp/f")
 		testenv.WaitUntil(t, "the slots have recovery records", func() bool {
 			records, _ := filepath.Glob(filepath.Join(c.Directory, "data/full-host-1/slots/*.resident"))
-			return len(records) == 3
+			return len(records) == 4
 		})
 		testenv.RequireNoError(t, c.Restart("full-host-1"))
 		testenv.WaitUntil(t, "the host serves the visit", func() bool { return v.runOnce("pwd") == "/root" })
 		v.expectOnce("echo $(cat /tmp/f; pgrep -c sleep; last | grep -c ^reboot)", fmt.Sprint(value, " 0 ", round+1))
 		expectContains(t, exchangeS7(readWord), "ff040010"+word)
 		database.expectOnce("SELECT count(*) FROM t", fmt.Sprint(round))
+		mysql.expectOnce("SELECT count(*) FROM scratch.t", fmt.Sprint(round))
 	}
 }
 

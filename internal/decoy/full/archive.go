@@ -32,6 +32,13 @@ type sandboxHeader struct {
 	BootTime   time.Time `json:"boot_time,omitzero"`
 	// HasDump is set if the result of the server's dumpScript has all confirmed writes.
 	HasDump bool `json:"dump,omitempty"`
+	// CrashDumpID is random. If the files have it, a dumpScript has succeeded after the crash of the host's process.
+	CrashDumpID string `json:"crash_dump_id,omitempty"`
+}
+
+// listDumpVariables returns the environment of a rebootScript or loadScript.
+func (h sandboxHeader) listDumpVariables() []string {
+	return []string{fmt.Sprint("HAS_DUMP=", h.HasDump), "CRASH_DUMP_ID=" + h.CrashDumpID}
 }
 
 // layerVersion tells a layer from one that was made again at its path.
@@ -222,7 +229,7 @@ func openSavedLayers(versions []layerVersion) (layers []*sandbox.Layer, err erro
 
 func (s *sandboxService) resumeSlot(ctx context.Context, slot *sandboxSlot, binding protocol.Binding, header sandboxHeader) error {
 	if header.IsShutDown && s.daemon != nil && s.daemon.rebootScript != "" {
-		if err := runBeforeBinding(ctx, slot.sandbox, s.daemon.buildCommand(s.daemon.rebootScript, fmt.Sprint("HAS_DUMP=", header.HasDump)), nil); err != nil {
+		if err := runBeforeBinding(ctx, slot.sandbox, s.daemon.buildCommand(s.daemon.rebootScript, header.listDumpVariables()...), nil); err != nil {
 			return fmt.Errorf("reboot %s: %w", s.daemon.program, err)
 		}
 	}
@@ -231,8 +238,8 @@ func (s *sandboxService) resumeSlot(ctx context.Context, slot *sandboxSlot, bind
 			return fmt.Errorf("start %s: %w", s.daemon.program, err)
 		}
 	}
-	if header.HasDump && s.daemon != nil {
-		if err := runBeforeBinding(ctx, slot.sandbox, s.daemon.buildCommand(s.daemon.loadScript), nil); err != nil {
+	if (header.HasDump || header.CrashDumpID != "") && s.daemon != nil {
+		if err := runBeforeBinding(ctx, slot.sandbox, s.daemon.buildCommand(s.daemon.loadScript, header.listDumpVariables()...), nil); err != nil {
 			return fmt.Errorf("load the rows of %s: %w", s.daemon.program, err)
 		}
 	}

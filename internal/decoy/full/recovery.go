@@ -2,7 +2,9 @@ package full
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding"
 	"io"
 	"net"
@@ -14,12 +16,24 @@ import (
 	"decoysplice/internal/decoy/sandbox"
 )
 
+// crashDumpTimeout is longer than flushTimeout, since all slots of a host dump at once.
+const crashDumpTimeout = 10 * time.Second
+
 // recoveryState keeps a slot's decoy.RecoveryRecord current. The zero value has no record.
 type recoveryState struct {
 	mutex        sync.Mutex
 	record       decoy.RecoveryRecord
 	encodeState  func() ([]byte, error)
 	writtenState []byte
+	crashDumpID  string
+}
+
+// getCrashDumpID returns sandboxHeader.CrashDumpID.
+func (r *recoveryState) getCrashDumpID() string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.crashDumpID = cmp.Or(r.crashDumpID, rand.Text())
+	return r.crashDumpID
 }
 
 func (r *recoveryState) setRecord(record decoy.RecoveryRecord, encodeState func() ([]byte, error)) {
@@ -68,6 +82,12 @@ func RecoverSlot(ctx context.Context, state []byte, orphan *sandbox.Orphan, stor
 
 // EnableRecovery implements decoy.RecoverableSlot.
 func (s *sandboxSlot) EnableRecovery(record decoy.RecoveryRecord, timeout time.Duration) {
+	header := sandboxHeader{IsShutDown: true}
+	recovery := sandbox.Recovery{DumpTimeout: crashDumpTimeout, ExitTimeout: s.getExitTimeout(), WaitTimeout: timeout}
+	if s.daemon != nil && s.daemon.dumpScript != "" {
+		header.CrashDumpID = s.recovery.getCrashDumpID()
+		recovery.Dump = s.daemon.buildCommand(s.daemon.dumpScript, "CRASH_DUMP_ID="+header.CrashDumpID)
+	}
 	var listener *os.File
 	var err error
 	if !s.recovery.hasRecord() {
@@ -76,13 +96,13 @@ func (s *sandboxSlot) EnableRecovery(record decoy.RecoveryRecord, timeout time.D
 		}
 	}
 	if err == nil {
-		err = s.sandbox.EnableRecovery(listener, s.getExitTimeout(), timeout)
+		err = s.sandbox.EnableRecovery(listener, recovery)
 	}
 	if err != nil {
 		record.ReportFailure(err)
 		return
 	}
-	s.recovery.setRecord(record, func() ([]byte, error) { return s.completeHeader(sandboxHeader{IsShutDown: true}) })
+	s.recovery.setRecord(record, func() ([]byte, error) { return s.completeHeader(header) })
 }
 
 // deferredRecovery applies EnableRecovery to a speculative slot once that has a sandbox.

@@ -29,13 +29,7 @@ func (s *Sandbox) Run(ctx context.Context, command Command, stdout *os.File) err
 	}
 	s.scriptCount.Add(1)
 	defer s.scriptCount.Add(-1)
-	account := s.resolveAccount(command.User)
-	child, err := s.startProcess(&control.Start{
-		Arguments:     []string{"bash", "-ec", "exec </dev/null; " + command.Script},
-		Environment:   append([]string{"PATH=" + rootSearchPath, "HOME=" + account.Home, "USER=" + account.Name}, command.Environment...),
-		Account:       account,
-		SharesSession: true,
-	}, [3]int{int(stderr.Fd()), int(stdout.Fd()), int(stderr.Fd())})
+	child, err := s.startProcess(s.buildStart(command), [3]int{int(stderr.Fd()), int(stdout.Fd()), int(stderr.Fd())})
 	if err == nil {
 		err = s.waitForSuccess(ctx, child)
 	}
@@ -45,6 +39,16 @@ func (s *Sandbox) Run(ctx context.Context, command Command, stdout *os.File) err
 		return fmt.Errorf("%w, with output %q", err, output)
 	}
 	return nil
+}
+
+func (s *Sandbox) buildStart(command Command) *control.Start {
+	account := s.resolveAccount(command.User)
+	return &control.Start{
+		Arguments:     []string{"bash", "-ec", "exec </dev/null; " + command.Script},
+		Environment:   append([]string{"PATH=" + rootSearchPath, "HOME=" + account.Home, "USER=" + account.Name}, command.Environment...),
+		Account:       account,
+		SharesSession: true,
+	}
 }
 
 // ReadOutput runs command and returns at most sizeLimit bytes of its stdout.

@@ -10,15 +10,27 @@ import (
 	"decoysplice/internal/decoy/sandbox/control"
 )
 
-// EnableRecovery makes the sandbox's files outlive a crash of this process by up to waitTimeout,
-// after a ShutDown with exitTimeout. A connection to listener, a SOCK_SEQPACKET socket,
-// then makes it an Orphan. A later call, with a nil listener, changes the timeouts.
-func (s *Sandbox) EnableRecovery(listener *os.File, exitTimeout, waitTimeout time.Duration) error {
+// Recovery is what a sandbox does after a crash of this process.
+type Recovery struct {
+	// Dump runs first, for up to DumpTimeout, unless it has no Script. Intercepted calls other than openat fail meanwhile.
+	Dump        Command
+	DumpTimeout time.Duration
+	// ExitTimeout is that of the ShutDown that follows. The files then outlive the crash by up to WaitTimeout.
+	ExitTimeout, WaitTimeout time.Duration
+}
+
+// EnableRecovery sets recovery. After a crash, a connection to listener, a SOCK_SEQPACKET socket,
+// makes the sandbox an Orphan. A later call has a nil listener.
+func (s *Sandbox) EnableRecovery(listener *os.File, recovery Recovery) error {
 	var descriptors []int
 	if listener != nil {
 		descriptors = append(descriptors, int(listener.Fd()))
 	}
-	return s.control.post(&control.SetRecovery{ExitTimeout: int(exitTimeout), WaitTimeout: int(waitTimeout)}, descriptors...)
+	request := &control.SetRecovery{ExitTimeout: int(recovery.ExitTimeout), WaitTimeout: int(recovery.WaitTimeout), DumpTimeout: int(recovery.DumpTimeout)}
+	if recovery.Dump.Script != "" {
+		request.Dump = *s.buildStart(recovery.Dump)
+	}
+	return s.control.post(request, descriptors...)
 }
 
 // Orphan is the sandbox of a crashed process. It has been shut down. If this process

@@ -8,6 +8,8 @@ name=${LOGIN_USER//\\/\\\\}
 name="'${name//\'/\'\'}'"
 # The files with this prefix have the rows of MEMORY tables. A recording ignores them, like InnoDB's.
 dump_prefix=/var/lib/mysql/ib_memory
+# has_dump succeeds if those files have every confirmed row.
+has_dump() { $HAS_DUMP || { [[ $CRASH_DUMP_ID ]] && grep --quiet --no-messages --line-regexp --fixed-strings -e "$CRASH_DUMP_ID" $dump_prefix.id; }; }
 # list_memory_tables prints the path of each definition, with a NUL.
 list_memory_tables() {
 	local file engine

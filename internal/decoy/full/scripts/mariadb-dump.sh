@@ -26,4 +26,5 @@ IF @count = ${#definitions[@]} THEN
 END IF//" >&2
 [[ -f $dump_prefix.check ]] || exit 0
 compute_checksums >$dump_prefix.sums
+[[ -z $CRASH_DUMP_ID ]] || echo "$CRASH_DUMP_ID" >$dump_prefix.id
 echo dumped

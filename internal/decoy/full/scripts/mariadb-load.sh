@@ -1,4 +1,5 @@
 # shellcheck disable=SC2154 # mariadb-client.sh sets those variables.
+has_dump || exit 0
 # A trigger would run again for each row. The server reads its file when it opens the table.
 mapfile -d '' definitions < <(list_memory_tables)
 rename_triggers() {

@@ -1,4 +1,4 @@
-if ! $HAS_DUMP && list_memory_tables | grep --null-data --max-count=1 . >&2; then
+if ! has_dump && list_memory_tables | grep --null-data --max-count=1 . >&2; then
 	echo ': this MEMORY table has lost its rows' >&2
 	exit 1
 fi

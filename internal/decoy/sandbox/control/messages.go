@@ -200,10 +200,15 @@ func (r *CompleteReboot) listFields() (requestCode, []any) {
 // SetRecovery carries a listening socket, unless it changes only the timeouts. If the control socket
 // closes, the guest performs ShutDown, and waits up to WaitTimeout nanoseconds for a connection that
 // replaces it. That can be from a later build, so the codes of this request and of Save are fixed.
-type SetRecovery struct{ ExitTimeout, WaitTimeout int }
+type SetRecovery struct {
+	ExitTimeout, WaitTimeout int
+	// Dump precedes that ShutDown if it has Arguments, and gets DumpTimeout nanoseconds. Only those, Environment and Account apply.
+	Dump        Start
+	DumpTimeout int
+}
 
 func (r *SetRecovery) listFields() (requestCode, []any) {
-	return codeSetRecovery, []any{&r.ExitTimeout, &r.WaitTimeout}
+	return codeSetRecovery, []any{&r.ExitTimeout, &r.WaitTimeout, &r.Dump.Arguments, &r.Dump.Environment, &r.Dump.Account, &r.DumpTimeout}
 }
 
 // ReadKernelState is answered with the last PID in Reply.PID and the host name in Reply.Text.

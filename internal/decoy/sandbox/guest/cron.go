@@ -86,11 +86,13 @@ func (c *cronState) startDaemon(runsRebootJobs bool) error {
 }
 
 // startSystemScript starts a script that belongs to no session.
+var systemEnvironment = []string{"PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"}
+
 func startSystemScript(script string, arguments ...string) (pid int, err error) {
-	return startWithoutStreams(control.Shell, append([]string{"bash", "-c", script, "bash"}, arguments...), &syscall.SysProcAttr{Setsid: true})
+	return startWithoutStreams(control.Shell, append([]string{"bash", "-c", script, "bash"}, arguments...), systemEnvironment, &syscall.SysProcAttr{Setsid: true})
 }
 
-func startWithoutStreams(path string, arguments []string, attributes *syscall.SysProcAttr) (pid int, err error) {
+func startWithoutStreams(path string, arguments, environment []string, attributes *syscall.SysProcAttr) (pid int, err error) {
 	// The guest's own stdin is its control socket, which no program may inherit.
 	null, err := unix.Open("/dev/null", unix.O_RDWR|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
@@ -100,7 +102,7 @@ func startWithoutStreams(path string, arguments []string, attributes *syscall.Sy
 	return forkExec(path, arguments, &syscall.ProcAttr{
 		Dir:   "/",
 		Files: slices.Repeat([]uintptr{uintptr(null)}, 3),
-		Env:   []string{"PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"},
+		Env:   environment,
 		Sys:   attributes,
 	})
 }

@@ -95,7 +95,7 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 		if err := g.boot(*request, descriptors); err != nil {
 			return reply, err
 		}
-		return buildBootReply(*request)
+		return g.buildBootReply(*request)
 	case *control.Reset:
 		err = g.reset()
 	case *control.Save:
@@ -201,7 +201,7 @@ func (g *guest) boot(boot control.Boot, descriptors []int) (err error) {
 
 // buildBootReply ends by installing the seccomp filter, whose notifications nobody
 // answers before the reply has arrived.
-func buildBootReply(boot control.Boot) (control.Reply, error) {
+func (g *guest) buildBootReply(boot control.Boot) (control.Reply, error) {
 	proc, err := openPath("/proc")
 	if err != nil {
 		return control.Reply{}, err
@@ -211,6 +211,11 @@ func buildBootReply(boot control.Boot) (control.Reply, error) {
 		sockets = listenForSSH()
 	}
 	listeners, err := installSeccompFilter(boot.OwnsKernel)
+	for _, listener := range listeners {
+		if duplicate, err := unix.FcntlInt(uintptr(listener), unix.F_DUPFD_CLOEXEC, 3); err == nil {
+			g.recovery.seccompListeners = append(g.recovery.seccompListeners, duplicate)
+		}
+	}
 	return control.Reply{SocketCount: len(sockets), Descriptors: slices.Concat([]int{proc}, sockets, listeners)}, err
 }
 

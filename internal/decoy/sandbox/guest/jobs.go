@@ -20,7 +20,7 @@ func (g *guest) resumeJob(job statedelta.Operation) error {
 	lastPID := g.kernel.readLastPID()
 	defer g.kernel.raiseLastPID(lastPID)
 	g.kernel.setLastPID(int(job.PID) - 1)
-	pid, err := startWithoutStreams("/usr/bin/sleep", job.ListArguments(), &syscall.SysProcAttr{Setpgid: true, Credential: g.buildCredential(account)})
+	pid, err := startWithoutStreams("/usr/bin/sleep", job.ListArguments(), systemEnvironment, &syscall.SysProcAttr{Setpgid: true, Credential: g.buildCredential(account)})
 	if err != nil {
 		return err
 	}

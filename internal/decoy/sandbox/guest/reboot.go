@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const exitPollInterval = 5 * time.Millisecond
+
 // stalePatterns matches the files that describe running programs.
 var stalePatterns = []string{
 	"/run/sshd.pid", "/run/crond.pid", "/run/crond.reboot", "/run/systemd/units/*",
@@ -23,11 +25,10 @@ func (g *guest) hasPrograms() bool {
 
 // shutDown answers control.ShutDown.
 func (g *guest) shutDown(exitTimeout time.Duration) error {
-	const pollInterval = 5 * time.Millisecond
 	g.isShutDown = true
 	_, _ = unix.Kill(-1, unix.SIGTERM), unix.Kill(-1, unix.SIGCONT) // no program may be running
 	for deadline := time.Now().Add(exitTimeout); g.hasPrograms() && time.Now().Before(deadline); {
-		time.Sleep(pollInterval)
+		time.Sleep(exitPollInterval)
 	}
 	if err := g.killPrograms(); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package guest
 
 import (
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,13 +12,17 @@ import (
 // recoveryState is set by control.SetRecovery.
 type recoveryState struct {
 	// listener is valid while hasListener is set.
-	listener                 int
-	hasListener              bool
-	exitTimeout, waitTimeout time.Duration
+	listener                              int
+	hasListener                           bool
+	dump                                  control.Start
+	dumpTimeout, exitTimeout, waitTimeout time.Duration
+	// seccompListeners has a copy of the machine's, if any, since a server cannot list a directory without one.
+	seccompListeners []int
 }
 
 func (r *recoveryState) applyRequest(request *control.SetRecovery, descriptors []int) {
 	r.exitTimeout, r.waitTimeout = time.Duration(request.ExitTimeout), time.Duration(request.WaitTimeout)
+	r.dump, r.dumpTimeout = request.Dump, time.Duration(request.DumpTimeout)
 	if len(descriptors) > 0 {
 		r.closeListener()
 		// A failure, for lack of descriptors, must not end the sandbox.
@@ -42,7 +47,13 @@ func (g *guest) waitForNextMachine() bool {
 	}
 	// A machine that has closed the socket itself, after a timeout, then sees an exit.
 	unix.Close(g.exitPipe)
-	if g.exitPipe = -1; g.shutDown(recovery.exitTimeout) != nil {
+	g.exitPipe = -1
+	if len(recovery.dump.Arguments) > 0 && !g.isShutDown {
+		g.runDump(recovery.dump, recovery.dumpTimeout)
+	}
+	control.CloseDescriptors(g.recovery.seccompListeners...)
+	g.recovery.seccompListeners = nil
+	if g.shutDown(recovery.exitTimeout) != nil {
 		return false
 	}
 	for deadline := time.Now().Add(recovery.waitTimeout); time.Now().Before(deadline); {
@@ -54,4 +65,34 @@ func (g *guest) waitForNextMachine() bool {
 		}
 	}
 	return false
+}
+
+// runDump leaves a program that exceeds timeout to shutDown. Its files show whether it has succeeded.
+func (g *guest) runDump(dump control.Start, timeout time.Duration) {
+	pid, err := startWithoutStreams(control.Shell, dump.Arguments, dump.Environment, &syscall.SysProcAttr{Setsid: true, Credential: g.buildCredential(dump.Account)})
+	for deadline := time.Now().Add(timeout); err == nil && time.Now().Before(deadline); {
+		if exitedPID, _ := unix.Wait4(pid, nil, unix.WNOHANG, nil); exitedPID != 0 {
+			return
+		}
+		var entries []unix.PollFd
+		for _, listener := range g.recovery.seccompListeners {
+			entries = append(entries, unix.PollFd{Fd: int32(listener), Events: unix.POLLIN})
+		}
+		if count, _ := unix.Poll(entries, int(exitPollInterval.Milliseconds())); count > 0 && entries[0].Revents&unix.POLLIN != 0 {
+			answerWithoutMachine(uintptr(entries[0].Fd))
+		}
+	}
+}
+
+// answerWithoutMachine lets a program open files. Its other intercepted calls fail as they do without a listener.
+func answerWithoutMachine(listener uintptr) {
+	var call control.Notification
+	if !control.CallListener(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, &call) {
+		return
+	}
+	answer := control.Response{ID: call.ID, NegativeErrno: -int32(unix.ENOSYS)}
+	if call.Number == unix.SYS_OPENAT {
+		answer = control.Response{ID: call.ID, Flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+	}
+	control.CallListener(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, &answer)
 }

@@ -25,13 +25,13 @@ func (h *Handler) delayDestination() {
 // address afterwards is only refused by its own kernel stack.
 func (h *Handler) prepareDestination(caller *process, call notification) {
 	addressIndex := 1
-	if call.number == unix.SYS_SENDTO {
+	if call.Number == unix.SYS_SENDTO {
 		addressIndex = 4
 	}
-	destination := parseSocketAddress(caller.readMemory(int64(call.arguments[addressIndex]), unix.SizeofSockaddrInet6))
-	transport := caller.getTransport(uint32(call.arguments[0]))
+	destination := parseSocketAddress(caller.readMemory(int64(call.Arguments[addressIndex]), unix.SizeofSockaddrInet6))
+	transport := caller.getTransport(uint32(call.Arguments[0]))
 	// The address of sendto(2) opens a TCP connection only with MSG_FASTOPEN.
-	if call.number == unix.SYS_SENDTO && transport == unix.IPPROTO_TCP && call.arguments[3]&unix.MSG_FASTOPEN == 0 {
+	if call.Number == unix.SYS_SENDTO && transport == unix.IPPROTO_TCP && call.Arguments[3]&unix.MSG_FASTOPEN == 0 {
 		return
 	}
 	if destination.IsValid() && transport != 0 {

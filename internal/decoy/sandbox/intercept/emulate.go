@@ -17,7 +17,7 @@ func newErrorResponse(err error) response {
 	}
 	errno := unix.EPERM
 	errors.As(err, &errno)
-	return response{negativeErrno: -int32(errno)}
+	return response{NegativeErrno: -int32(errno)}
 }
 
 // readKernelLog answers syslog(2).
@@ -30,12 +30,12 @@ func (h *Handler) readKernelLog(caller *process, arguments [6]uint64) response {
 	case readLog == nil || action == unix.SYSLOG_ACTION_READ:
 		return newErrorResponse(unix.EPERM)
 	case action == unix.SYSLOG_ACTION_SIZE_BUFFER:
-		return response{value: bufferSize}
+		return response{Value: bufferSize}
 	case action == unix.SYSLOG_ACTION_READ_ALL || action == unix.SYSLOG_ACTION_READ_CLEAR:
 		log := []byte(readLog())
 		log = log[:min(len(log), int(uint32(arguments[2])))]
 		caller.writeMemory(int64(arguments[1]), log)
-		return response{value: int64(len(log))}
+		return response{Value: int64(len(log))}
 	default:
 		return response{}
 	}
@@ -101,5 +101,5 @@ func (p *process) reportAffinity(arguments [6]uint64) response {
 		return continueResponse
 	}
 	p.writeMemory(int64(arguments[2]), mask)
-	return response{value: int64(len(mask))}
+	return response{Value: int64(len(mask))}
 }

@@ -17,7 +17,7 @@ func TestNetlinkSocketIsOpenedWhileAHookWaitsForTheGuest(t *testing.T) {
 		PrepareNetwork: func() { hasNetwork.Store(true) },
 		UpdateProcesses: func() {
 			go func() {
-				h.decideCall(notification{number: unix.SYS_SOCKET, arguments: [6]uint64{unix.AF_NETLINK}}, nil)
+				h.decideCall(notification{Number: unix.SYS_SOCKET, Arguments: [6]uint64{unix.AF_NETLINK}}, nil)
 				hasSocket.Store(true)
 			}()
 			testenv.WaitUntil(t, "the guest has its socket", hasSocket.Load)
@@ -32,5 +32,5 @@ func TestNetlinkSocketIsOpenedWhileAHookWaitsForTheGuest(t *testing.T) {
 func TestAuditSocketAddsNoInterface(t *testing.T) {
 	var h Handler
 	h.SetHooks(Hooks{PrepareNetwork: func() { t.Error("PrepareNetwork has run") }})
-	h.decideCall(notification{number: unix.SYS_SOCKET, arguments: [6]uint64{unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_AUDIT}}, nil)
+	h.decideCall(notification{Number: unix.SYS_SOCKET, Arguments: [6]uint64{unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_AUDIT}}, nil)
 }

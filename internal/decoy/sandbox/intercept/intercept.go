@@ -15,34 +15,22 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"decoysplice/internal/decoy/sandbox/control"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 )
 
-// notification is struct seccomp_notif.
-type notification struct {
-	id        uint64
-	pid, _    uint32
-	number, _ uint32
-	_         uint64
-	arguments [6]uint64
-}
-
-// response is struct seccomp_notif_resp.
-type response struct {
-	id            uint64
-	value         int64
-	negativeErrno int32
-	flags         uint32
-}
+type (
+	notification = control.Notification
+	response     = control.Response
+)
 
 // continueResponse lets the kernel run the call.
-var continueResponse = response{flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+var continueResponse = response{Flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
 
 // Hooks are the actions of a Handler on its sandbox. Each is optional.
 type Hooks struct {
@@ -201,31 +189,22 @@ func waitForNotification(listener uintptr, timeoutMilliseconds int) bool {
 	}
 }
 
-// callListener fails only if the notifying call was interrupted or killed.
-func callListener[T any](listener, request uintptr, argument *T) (ok bool) {
-	for {
-		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, listener, request, uintptr(unsafe.Pointer(argument))); errno != unix.EINTR {
-			return errno == 0
-		}
-	}
-}
-
 func (h *Handler) answerNotification(raw syscall.RawConn, listener uintptr) {
 	var call notification
-	if !callListener(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, &call) {
+	if !control.CallListener(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, &call) {
 		return
 	}
 	answer := func() {
 		result := h.decideCall(call, func() (isPending bool) {
 			_ = raw.Control(func(listener uintptr) {
-				isPending = callListener(listener, unix.SECCOMP_IOCTL_NOTIF_ID_VALID, &call.id)
+				isPending = control.CallListener(listener, unix.SECCOMP_IOCTL_NOTIF_ID_VALID, &call.ID)
 			})
 			return isPending
 		})
-		result.id = call.id
-		_ = raw.Control(func(listener uintptr) { callListener(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, &result) }) // fails once the sandbox has ended
+		result.ID = call.ID
+		_ = raw.Control(func(listener uintptr) { control.CallListener(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, &result) }) // fails once the sandbox has ended
 	}
-	if call.number == unix.SYS_UNAME || call.number == unix.SYS_SCHED_GETAFFINITY {
+	if call.Number == unix.SYS_UNAME || call.Number == unix.SYS_SCHED_GETAFFINITY {
 		answer() // Each shell makes such a call, which runs no hook.
 	} else {
 		go answer() // It lasts while a thread of the sandbox waits, so the process limit bounds the goroutines.
@@ -234,17 +213,17 @@ func (h *Handler) answerNotification(raw syscall.RawConn, listener uintptr) {
 
 // decideCall never lets syslog continue, which would read the host's kernel log.
 func (h *Handler) decideCall(call notification, isPending func() bool) response {
-	switch call.number {
+	switch call.Number {
 	case unix.SYS_SOCKET, unix.SYS_SOCKETPAIR:
 		h.hasLastingState.Store(true)
 		// ifconfig and route send their ioctl requests through a UDP socket without flags.
 		// PAM and the account tools open an audit socket, which shows no interface.
-		if family := call.arguments[0]; family == unix.AF_NETLINK && call.arguments[2] != unix.NETLINK_AUDIT || family == unix.AF_INET && call.arguments[1] == unix.SOCK_DGRAM {
+		if family := call.Arguments[0]; family == unix.AF_NETLINK && call.Arguments[2] != unix.NETLINK_AUDIT || family == unix.AF_INET && call.Arguments[1] == unix.SOCK_DGRAM {
 			h.runOnce(&h.networkMutex, &h.hooks.PrepareNetwork)
 		}
 		return continueResponse
 	case unix.SYS_MQ_OPEN, unix.SYS_MSGGET, unix.SYS_SEMGET, unix.SYS_SHMGET:
-		h.hasMessageQueues.CompareAndSwap(false, call.number == unix.SYS_MQ_OPEN)
+		h.hasMessageQueues.CompareAndSwap(false, call.Number == unix.SYS_MQ_OPEN)
 		h.hasLastingState.Store(true)
 		return continueResponse
 	case unix.SYS_CONNECT, unix.SYS_SENDTO:
@@ -254,45 +233,45 @@ func (h *Handler) decideCall(call notification, isPending func() bool) response 
 			return continueResponse
 		}
 	}
-	caller, err := openProcess(call.pid)
+	caller, err := openProcess(call.PID)
 	if err == nil {
 		defer caller.close()
 	}
 	// A call that is still pending proves that no process of the host has reused the PID.
 	isAccessible := err == nil && isPending()
 	switch {
-	case call.number == unix.SYS_SYSLOG && (!isAccessible || caller.getUserID() != h.RootHostID):
+	case call.Number == unix.SYS_SYSLOG && (!isAccessible || caller.getUserID() != h.RootHostID):
 		return newErrorResponse(unix.EPERM)
 	case !isAccessible:
-	case call.number == unix.SYS_SYSLOG:
-		return h.readKernelLog(caller, call.arguments)
-	case call.number == unix.SYS_SCHED_GETAFFINITY:
-		return caller.reportAffinity(call.arguments)
-	case call.number == unix.SYS_UNAME:
-		return h.reportSystemName(caller, call.arguments)
-	case call.number == unix.SYS_CONNECT || call.number == unix.SYS_SENDTO:
+	case call.Number == unix.SYS_SYSLOG:
+		return h.readKernelLog(caller, call.Arguments)
+	case call.Number == unix.SYS_SCHED_GETAFFINITY:
+		return caller.reportAffinity(call.Arguments)
+	case call.Number == unix.SYS_UNAME:
+		return h.reportSystemName(caller, call.Arguments)
+	case call.Number == unix.SYS_CONNECT || call.Number == unix.SYS_SENDTO:
 		h.prepareDestination(caller, call)
-	case call.number == unix.SYS_STATX:
-		return h.answerStatx(caller, call.arguments)
-	case call.number == unix.SYS_STATFS:
-		return caller.describeFileSystem(call.arguments)
-	case call.number == unix.SYS_SETHOSTNAME:
-		return h.setHostname(caller, call.arguments)
-	case call.number == unix.SYS_IOCTL:
-		return h.answerInodeFlags(caller, call.arguments)
-	case call.number == unix.SYS_OPENAT && call.arguments[2]&unix.O_DIRECTORY != 0:
+	case call.Number == unix.SYS_STATX:
+		return h.answerStatx(caller, call.Arguments)
+	case call.Number == unix.SYS_STATFS:
+		return caller.describeFileSystem(call.Arguments)
+	case call.Number == unix.SYS_SETHOSTNAME:
+		return h.setHostname(caller, call.Arguments)
+	case call.Number == unix.SYS_IOCTL:
+		return h.answerInodeFlags(caller, call.Arguments)
+	case call.Number == unix.SYS_OPENAT && call.Arguments[2]&unix.O_DIRECTORY != 0:
 		// w lists /proc, but shows only the processes of terminals.
-		if path.Clean(caller.readPath(call.arguments[1])) == "/proc" && caller.getName() != "w" {
+		if path.Clean(caller.readPath(call.Arguments[1])) == "/proc" && caller.getName() != "w" {
 			h.runOnce(&h.hookMutex, &h.hooks.PrepareProcesses)
 			if caller.getName() == "systemctl" {
 				h.updateProcesses()
 			}
 		}
 	case caller.getName() != "mktemp":
-	case int32(call.arguments[0]) == unix.AT_FDCWD:
-		caller.replaceTempName(int64(call.arguments[1]), h.fillTempName)
+	case int32(call.Arguments[0]) == unix.AT_FDCWD:
+		caller.replaceTempName(int64(call.Arguments[1]), h.fillTempName)
 	default:
-		caller.replaceTempName(int64(call.arguments[0]), h.fillTempName)
+		caller.replaceTempName(int64(call.Arguments[0]), h.fillTempName)
 	}
 	return continueResponse
 }
