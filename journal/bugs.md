@@ -36,7 +36,6 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 |---|---|---|
 | [access-1](bugs/access-1.md) | erased controllers accept a revoked operator until a node polls |  |
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
-| [archives-1](bugs/archives-1.md) | a snapshot interrupts system calls |  |
 | [failover-times-2](bugs/failover-times-2.md) | the loss of a slot changes file times |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
@@ -95,6 +94,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [analysis-18](bugs/analysis-18.md) | `top file-hash` omitted written files (also console-4) | console-4 |
 | [analysis-19](bugs/analysis-19.md) | sessions of a lost proxy never closed in the Cowrie export |  |
 | [analysis-20](bugs/analysis-20.md) | mail inside TLS after a packet splice was in no view |  |
+| [archives-1](bugs/archives-1.md) | a snapshot interrupts system calls |  |
 | [archives-2](bugs/archives-2.md) | the programs of a restored slot's boot were in no view |  |
 | [archives-3](bugs/archives-3.md) | the check of a login locked a visit out |  |
 | [archives-4](bugs/archives-4.md) | files of a snapshot or a restore were exported as the attacker's |  |

@@ -75,7 +75,7 @@ type SavableSlot interface {
 	Save(ctx context.Context, store StoreFunc) error
 }
 
-// ErrSnapshotTorn reports that a program has run during a snapshot. The caller discards it, and repeats the call, at most twice.
+// ErrSnapshotTorn reports that a program has run during a snapshot. The caller discards it, and repeats the call. That ends after a few times.
 var ErrSnapshotTorn = errors.New("a program has run during the snapshot")
 
 // SnapshotSlot is a Slot that can be copied to another machine with the same image.

@@ -48,19 +48,31 @@ func TestSnapshotDuringTheStartOfAProgramKeepsTheSlot(t *testing.T) {
 	takeSnapshot(t, slot)
 }
 
-// stopAllThreads does what a snapshot does in a database, or after the threads have woken during an earlier one.
-func stopAllThreads(t *testing.T, slot decoy.Slot) {
-	t.Helper()
-	testenv.RequireNoError(t, slot.(*sandboxSlot).sandbox.RunFrozen(false, func() error { return nil }))
-}
-
-// Nothing reads the pipe, so the write would never return.
-func TestKnownIssueOfASnapshotThatShortensABlockedWrite(t *testing.T) {
+// A stop would add a context switch, and start the timeout of a call such as epoll_wait again.
+func TestSnapshotStopsOnlyTheSleepersThatHaveWoken(t *testing.T) {
 	t.Parallel()
 	machine, binding := startMachine(t, Options{}), newBinding("ssh", "root")
 	slot := acquireSlot(t, machine, binding)
 	client := openShell(t, slot, binding)
-	client.runCommand(`mkfifo /tmp/pipe; perl -e 'open(F, "+<", "/tmp/pipe"); print syswrite(F, "x" x 1e6)' &>/tmp/result & head -c 1 /tmp/pipe`)
-	stopAllThreads(t, slot)
-	expectMatch(t, client.runCommand("until [ -s /tmp/result ]; do sleep 0.01; done; cat /tmp/result"), `^\d{4,6}$`)
+	const readSwitches = "grep ctxt /proc/$(pgrep -x sleep)/status"
+	client.runCommand(`sleep 999 &>/dev/null & until grep -q '(sleep) S ' /proc/$!/stat && grep -q nanosleep /proc/$!/wchan; do :; done`)
+	expected := client.runCommand(readSwitches)
+	var readers []*shellClient
+	for range 3 {
+		reader := openShell(t, slot, binding)
+		reader.startChannel(shell.Setup{}, shell.KindExec, "echo $$ >/tmp/pid; echo ready; read; echo woken; read")
+		reader.readUntil("ready")
+		client.runCommand(`until grep -q pipe_read /proc/$(</tmp/pid)/wchan; do :; done`)
+		readers = append(readers, reader)
+	}
+	for _, reader := range readers {
+		err := slot.(*sandboxSlot).sandbox.RunFrozen(nil, func() error {
+			reader.send(shell.KindData, 0, "\n")
+			reader.readUntil("woken")
+			return nil
+		})
+		expectMatch(t, fmt.Sprint(err), "has woken")
+	}
+	takeSnapshot(t, slot)
+	client.expectOutput(readSwitches, expected)
 }

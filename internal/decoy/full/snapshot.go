@@ -93,8 +93,11 @@ func (s *sandboxSlot) WriteSnapshot(ctx context.Context, hasSession bool, snapsh
 	if err != nil {
 		return err
 	}
-	// The threads of a database wake too often to be spared.
-	err = s.sandbox.RunFrozen(s.daemon == nil || s.daemon.flushScript == "", func() (err error) {
+	var serverPrograms []string
+	if s.daemon != nil {
+		serverPrograms = []string{s.daemon.program}
+	}
+	err = s.sandbox.RunFrozen(serverPrograms, func() (err error) {
 		header := sandboxHeader{IsShutDown: !s.sandbox.IsIdle(ctx), HasDump: hasDump}
 		if header.Kernel, err = s.sandbox.ReadKernelState(ctx); err != nil {
 			return err

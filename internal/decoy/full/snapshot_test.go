@@ -34,7 +34,8 @@ func takeSnapshot(t testing.TB, slot decoy.Slot) *bytes.Buffer {
 
 // writeWholeSnapshot repeats a torn snapshot as a host does.
 func writeWholeSnapshot(t testing.TB, slot decoy.Slot, openOutput func() io.Writer) (err error) {
-	for range 3 {
+	const attemptLimit = 9
+	for range attemptLimit {
 		if err = slot.(decoy.SnapshotSlot).WriteSnapshot(t.Context(), false, openOutput()); !errors.Is(err, decoy.ErrSnapshotTorn) {
 			break
 		}

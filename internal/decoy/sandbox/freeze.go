@@ -16,8 +16,6 @@ import (
 const (
 	// freezeTimeout bounds the wait for all threads to stop.
 	freezeTimeout = 2 * time.Second
-	// wakeFailureLimit is the number of calls with ErrWoken after which all threads are stopped.
-	wakeFailureLimit = 2
 	// A thread that sleeps uninterruptibly after vforkTimeout waits for a frozen child. It stops before it next runs.
 	vforkTimeout, freezePollInterval = 100 * time.Millisecond, 200 * time.Microsecond
 )
@@ -25,29 +23,35 @@ const (
 // RunFrozen calls run while no program of the sandbox executes. It uses ptrace, because SIGSTOP
 // would be reported to a shell with job control, and a freezer needs a delegated cgroup.
 //
-// A stop shortens a blocked write and restarts a timeout. With sparesSleepers, a sleeping thread is not stopped,
-// and the result is ErrWoken if it has run. No third call in a row returns that. Calls must not overlap.
-func (s *Sandbox) RunFrozen(sparesSleepers bool, run func() error) error {
+// A stop restarts some timeouts, so a sleeping thread is not stopped, unless it runs one of serverPrograms.
+// The result is ErrWoken if it has run, at most wakeFailureLimit times in a row.
+func (s *Sandbox) RunFrozen(serverPrograms []string, run func() error) error {
 	if _, err := os.Stat("/proc/thread-self/children"); err != nil {
 		return fmt.Errorf("the kernel lacks CONFIG_PROC_CHILDREN: %w", err)
 	}
-	sleepers := &s.sleepers
-	if sleepers.activities = map[int]string{}; !sparesSleepers {
-		sleepers.failureCount = wakeFailureLimit
-	}
+	s.freezeMutex.Lock()
+	defer s.freezeMutex.Unlock()
+	s.sleepers.beginFreeze(serverPrograms)
 	result := make(chan error, 1)
-	var tracerID int
+	var exitingTracerID int
 	go runOnExitingThread(func() {
-		tracerID = unix.Gettid()
-		err := freezeDescendants(s.process.Pid, sleepers)
+		tracees, err := freezeDescendants(s.process.Pid, &s.sleepers)
 		if err == nil {
-			err = sleepers.checkResult(run())
+			err = s.sleepers.checkResult(run())
 		}
+		transfers := findPartialTransfers(tracees)
+		if len(transfers) == 0 || !transferTracers.TryAcquire(1) {
+			exitingTracerID = unix.Gettid()
+			result <- err
+			return
+		}
+		defer transferTracers.Release(1)
 		result <- err
+		completeTransfers(transfers, &s.freezeMutex)
 	})
 	err := <-result
 	// A later call would take the threads that are still traced for frozen, and they would then resume.
-	for unix.Tgkill(os.Getpid(), tracerID, 0) == nil {
+	for exitingTracerID != 0 && unix.Tgkill(os.Getpid(), exitingTracerID, 0) == nil {
 		time.Sleep(freezePollInterval)
 	}
 	return err
@@ -71,7 +75,7 @@ func runOnExitingThread(run func()) {
 }
 
 // freezeDescendants repeats its walk until that finds no new thread, since a thread can fork before it stops.
-func freezeDescendants(pid int, sleepers *sleeperState) error {
+func freezeDescendants(pid int, sleepers *sleeperState) (allTracees []int, _ error) {
 	isVisited, startTime := map[int]bool{}, time.Now()
 	for {
 		var tracees []int
@@ -97,14 +101,14 @@ func freezeDescendants(pid int, sleepers *sleeperState) error {
 			}
 		}
 		if isComplete {
-			return nil
+			return allTracees, nil
 		}
 		err := errors.Join(traceErr, waitForStops(tracees, startTime))
 		for _, threadID := range tracees {
 			restartSystemCall(threadID)
 		}
-		if err != nil {
-			return err
+		if allTracees = append(allTracees, tracees...); err != nil {
+			return allTracees, err
 		}
 	}
 }
@@ -122,10 +126,10 @@ func interruptThread(threadID int) error {
 	return unix.PtraceInterrupt(threadID)
 }
 
-// mayRunUntraced is false for a thread that has exited, and for one whose tracer is in the sandbox and is frozen in its place.
+// mayRunUntraced is false for a thread that has exited, and for one that waits for a tracer: a program that is frozen
+// in its place, or completeTransfers.
 func mayRunUntraced(threadID int) bool {
-	status, _ := os.ReadFile(fmt.Sprint("/proc/", threadID, "/status"))
-	return strings.Contains(string(status), "\nTracerPid:\t0\n") && !strings.ContainsRune("ZX", readThreadState(threadID))
+	return readProcFields(fmt.Sprint(threadID, "/status"))["TracerPid"] == "0" && !strings.ContainsRune("ZX", readThreadState(threadID))
 }
 
 // readThreadState returns the third field of stat, or X for a thread that is gone.

@@ -79,7 +79,9 @@ type instance struct {
 // Sandbox is a running sandbox, from its start or a reset until the next reset. It
 // is safe for concurrent use.
 type Sandbox struct {
-	sleepers sleeperState
+	// freezeMutex is held during RunFrozen, and guards sleepers.
+	freezeMutex sync.Mutex
+	sleepers    sleeperState
 	*instance
 	control *controlConn
 	// ctx ends at a reset, or when the guest has exited.
