@@ -344,6 +344,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [metakeys-1](bugs/metakeys-1.md) | a stalled command beside a terminal ended the copies of a session |  |
 | [metakeys-2](bugs/metakeys-2.md) | printed text was taken for a continuation prompt | metakeys-3 |
 | [migration-1](bugs/migration-1.md) | a migration restarts the timeout of a waiting connection |  |
+| [old-record-1](bugs/old-record-1.md) | a copy from during a controller's connection rolled its visit back |  |
 | [operate-1](bugs/operate-1.md) | a full host's restored directory rolled visits back |  |
 | [operate-2](bugs/operate-2.md) | controllers on backups lost later changes for good |  |
 | [operate-3](bugs/operate-3.md) | an upload that paused for 15 minutes stayed partial |  |

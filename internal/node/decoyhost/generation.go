@@ -57,16 +57,16 @@ func (s *suspendableSlot) getHeader() archiveHeader {
 func (s *suspendableSlot) advanceGeneration() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.record != nil {
-		s.record.rewriteState()
+	if record := s.record.Load(); record != nil {
+		record.rewriteState()
 	}
 	return s.getStoredGenerationLocked()
 }
 
 func (s *suspendableSlot) getStoredGenerationLocked() uint64 {
-	if s.record != nil {
-		s.record.mutex.Lock()
-		defer s.record.mutex.Unlock()
+	if record := s.record.Load(); record != nil {
+		record.mutex.Lock()
+		defer record.mutex.Unlock()
 	}
 	return s.generation.Load()
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/base/exactjson"
 	"decoysplice/internal/decoy"
@@ -33,9 +34,19 @@ type recordContent struct {
 	BootID    string `json:"boot_id"`
 	HasSocket bool   `json:"socket"`
 	State     []byte `json:"state"`
+	// FileID is that of the record's own file, if State has all of the slot and a session can still change it. The
+	// visit's owners know only the generation of that session's start, so they would not notice an outdated copy.
+	FileID string `json:"file_id,omitempty"`
 }
 
 var readBootID = sync.OnceValues(func() ([]byte, error) { return os.ReadFile("/proc/sys/kernel/random/boot_id") })
+
+// readFileID differs between a file and its copies, and survives a rename.
+func readFileID(path string) (string, error) {
+	var status unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &status)
+	return fmt.Sprint(status.Ino, status.Btime.Sec, status.Btime.Nsec), os.NewSyscallError("statx", err)
+}
 
 // recoveryRecord implements decoy.RecoveryRecord with a file and a socket in a slotStore.
 type recoveryRecord struct {
@@ -95,20 +106,43 @@ func (r *recoveryRecord) writeStateLocked(state []byte) error {
 	if r.isRemoved {
 		return nil
 	}
-	bootID, bootErr := readBootID()
 	r.slot.generation.Add(1)
-	r.content.Header, r.content.BootID, r.content.State = r.slot.getHeader(), string(bootID), state
+	r.content.Header, r.content.State = r.slot.getHeader(), state
 	r.content.Header.Version = archiveVersion
-	encoded, err := exactjson.Marshal(r.content)
-	if err = cmp.Or(bootErr, err, os.WriteFile(r.pathPrefix+partialSuffix, encoded, 0o600)); err == nil {
-		err = os.Rename(r.pathPrefix+partialSuffix, r.pathPrefix+recordSuffix)
-	}
+	err := r.writeFileLocked()
 	defer r.slot.generations.addSlot(r.content.Header.Description)
 	if err == nil {
 		return nil
 	}
 	r.ReportFailure(err)
 	return r.removeFiles(recordSuffix, partialSuffix)
+}
+
+func (r *recoveryRecord) writeFileLocked() error {
+	bootID, bootErr := readBootID()
+	file, err := os.OpenFile(r.pathPrefix+partialSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	r.content.BootID, r.content.FileID = string(bootID), ""
+	if !r.content.HasSocket && r.slot.useCount.Load() > 0 {
+		r.content.FileID, err = readFileID(file.Name())
+	}
+	encoded, encodingErr := exactjson.Marshal(r.content)
+	_, writeErr := file.Write(encoded)
+	if err := cmp.Or(bootErr, err, encodingErr, writeErr, file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), r.pathPrefix+recordSuffix)
+}
+
+// markUnused makes a copy of the record as good as the original, unless the slot has a session again.
+func (r *recoveryRecord) markUnused() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.isRemoved && r.content.FileID != "" {
+		_ = r.writeFileLocked() // a record that remains has the same state
+	}
 }
 
 func (r *recoveryRecord) ReportFailure(cause error) {
@@ -152,15 +186,15 @@ func (s *suspendableSlot) applyRecoveryLocked() {
 	if !isRecoverable || s.recoveryTimeout == 0 {
 		return
 	}
-	if s.record == nil {
-		s.record = &recoveryRecord{pathPrefix: filepath.Join(s.store.directory, rand.Text()), slot: s}
+	if s.record.Load() == nil {
+		s.record.Store(&recoveryRecord{pathPrefix: filepath.Join(s.store.directory, rand.Text()), slot: s})
 	}
-	recoverable.EnableRecovery(s.record, s.recoveryTimeout)
+	recoverable.EnableRecovery(s.record.Load(), s.recoveryTimeout)
 }
 
 func (s *suspendableSlot) closeResidentLocked() error {
-	err := errors.Join(s.resident.Close(), s.record.Close())
-	s.resident, s.record = nil, nil
+	err := errors.Join(s.resident.Close(), s.record.Swap(nil).Close())
+	s.resident = nil
 	return err
 }
 
@@ -208,6 +242,9 @@ func (s *slotStore) recoverSlot(record *recoveryRecord, savedGenerations map[uin
 	}
 	if content.BootID != string(bootID) {
 		return "", errors.New("the machine has been rebooted")
+	}
+	if fileID, _ := readFileID(record.pathPrefix + recordSuffix); content.FileID != "" && content.FileID != fileID {
+		return "", errors.New("the record is a copy that was made during a connection")
 	}
 	isSaved := savedGenerations[content.Header.Description.ID] >= content.Header.Description.Generation // a record has at least 1
 	var orphan *sandbox.Orphan

@@ -3,6 +3,7 @@ package decoyhost
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -12,6 +13,14 @@ import (
 	"decoysplice/internal/base/filelock"
 	"decoysplice/internal/base/testenv"
 )
+
+// copyRecord returns a function that replaces the record's file with a copy of the present one.
+func copyRecord(t *testing.T, record *recoveryRecord) (restore func()) {
+	content, err := os.ReadFile(record.pathPrefix + recordSuffix)
+	backup := filepath.Join(t.TempDir(), "backup")
+	testenv.RequireNoError(t, errors.Join(err, os.WriteFile(backup, content, 0o600)))
+	return func() { testenv.RequireNoError(t, os.Rename(backup, record.pathPrefix+recordSuffix)) }
+}
 
 func TestRecoveryRollsNoSlotBack(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -37,6 +46,24 @@ func TestRecoveryRollsNoSlotBack(t *testing.T) {
 			testenv.RequireNoError(t, os.Symlink("/dev/full", record.pathPrefix+partialSuffix))
 			testenv.RequireNoError(t, record.WriteState([]byte("second")))
 		}, nil},
+		"crash during a connection": {func(t *testing.T, _ *slotStore, record *recoveryRecord) {
+			record.slot.useCount.Add(1)
+			testenv.RequireNoError(t, record.WriteState([]byte("second")))
+		}, []string{"second"}},
+		"copy during a connection": {func(t *testing.T, _ *slotStore, record *recoveryRecord) {
+			record.slot.useCount.Add(1)
+			testenv.RequireNoError(t, record.WriteState([]byte("second")))
+			restore := copyRecord(t, record)
+			testenv.RequireNoError(t, record.WriteState([]byte("third")))
+			restore()
+		}, nil},
+		"copy after a connection": {func(t *testing.T, _ *slotStore, record *recoveryRecord) {
+			record.slot.useCount.Add(1)
+			record.slot.record.Store(record)
+			testenv.RequireNoError(t, record.WriteState([]byte("second")))
+			record.slot.endUse()
+			copyRecord(t, record)()
+		}, []string{"second"}},
 		"earlier boot": {func(t *testing.T, _ *slotStore, record *recoveryRecord) {
 			bootID, bootErr := readBootID()
 			content, err := os.ReadFile(record.pathPrefix + recordSuffix)

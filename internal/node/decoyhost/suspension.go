@@ -58,8 +58,8 @@ type suspendableSlot struct {
 	archivePath string
 	// recoveryTimeout is 0 unless the slot is to survive a crash.
 	recoveryTimeout time.Duration
-	// record is nil without resident.
-	record *recoveryRecord
+	// record is nil without resident. It may be read without the mutex.
+	record atomic.Pointer[recoveryRecord]
 }
 
 // suspend succeeds if the slot is on disk afterwards. With isForced, a slot that has state
@@ -140,7 +140,9 @@ func (s *suspendableSlot) discardArchiveLocked() error {
 
 func (s *suspendableSlot) endUse() {
 	s.useTime.Store(time.Now().UnixNano())
-	s.useCount.Add(-1)
+	if record := s.record.Load(); s.useCount.Add(-1) == 0 && record != nil {
+		record.markUnused()
+	}
 }
 
 // getResident returns nil for a slot that is suspended or closed.
