@@ -109,6 +109,7 @@ func listPools(inventory *config.Deployment, host config.DecoyHost) []console.Po
 	pools := make(map[console.Pool]bool)
 	for _, service := range inventory.Services {
 		for _, protocolName := range service.Ports {
+			protocolName = inventory.GetDecoyProtocol(protocolName)
 			for _, decoy := range host.Decoys {
 				if decoy.Persona == service.Persona && !decoy.Drained && host.ServesProtocol(decoy, protocolName) {
 					pools[console.Pool{Tier: decoy.Tier, Persona: decoy.Persona, Protocol: protocolName}] = true

@@ -138,7 +138,7 @@ func (l *indexedLog) resolveSession(ctx context.Context, prefix string) (index.S
 
 func (l *indexedLog) openSession(summary index.Summary) view.Session {
 	return view.Session{
-		Log: l.log, ID: summary.ID, Protocol: summary.Protocol, LastSequence: summary.LastSequence,
+		Log: l.log, ID: summary.ID, Protocol: summary.Protocol, DecoyProtocol: summary.DecoyProtocol, LastSequence: summary.LastSequence,
 		IsHidden: summary.IsHidden, CorrectName: summary.CorrectName,
 	}
 }

@@ -30,7 +30,7 @@ func addLabFlags(command *cobra.Command) *labFlags {
 	flags.IntVar(&f.options.ProxyCount, "proxies", 0, "number of proxies (default 2, or one per host)")
 	flags.IntVar(&f.options.CaptureCount, "captures", 0, "number of capture nodes (default 3, or one per host)")
 	flags.IntVar(&f.options.AgentCount, "agents", 0, "number of agents (default 2, or one per host)")
-	flags.StringToIntVar(&f.options.CheapCounts, "cheap", nil, "cheap decoys as `protocol=count,...`; without it, 3 of each available protocol")
+	flags.StringToIntVar(&f.options.CheapCounts, "cheap", nil, "cheap decoys as `protocol=count,...`; without it, 3 of each available protocol but telnet")
 	flags.IntVar(&f.options.FullCount, "full", 0, "number of full machines (default 2, or one per agent)")
 	flags.IntVar(&f.options.FullSessionLimit, "full-session-limit", 0, "sessions per full machine (default 100)")
 	flags.IntVar(&f.options.VMCount, "vms", 0, "number of QEMU guests with slots, which replace the other full machines for SSH")

@@ -84,7 +84,7 @@ func (a Attachment) replacesDecoys(tier protocol.Tier, protocolName string) bool
 // findService returns the public port and the account of protocol. One that is
 // not built in has the port of its first host.
 func (a Attachment) findService(protocol string) (Service, bool) {
-	if service, ok := serviceTemplates[protocol]; ok {
+	if service, ok := serviceTemplates[protocol]; ok && !a.definesProtocol(protocol) {
 		return service, true
 	}
 	for _, host := range a.Hosts {
@@ -93,6 +93,15 @@ func (a Attachment) findService(protocol string) (Service, bool) {
 		}
 	}
 	return Service{}, false
+}
+
+func (a Attachment) definesProtocol(name string) bool {
+	_, isDefined := a.Protocols[name]
+	return isDefined
+}
+
+func (a Attachment) getDecoyProtocol(name string) string {
+	return (&config.Deployment{Protocols: a.Protocols}).GetDecoyProtocol(name)
 }
 
 // buildExternal returns the agent's settings for host in the lab at labDirectory.

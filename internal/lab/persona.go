@@ -38,6 +38,7 @@ const (
 // serviceTemplates holds the port and the account of each protocol.
 var serviceTemplates = map[string]Service{
 	"ssh":      {Protocol: "ssh", Port: 22, User: "root", Password: password},
+	"telnet":   {Protocol: "telnet", Port: 23, User: "root", Password: password},
 	"smtp":     {Protocol: "smtp", Port: 25},
 	"postgres": {Protocol: "postgres", Port: 5432, User: "postgres", Password: password, Database: database},
 	"mysql":    {Protocol: "mysql", Port: 3306, User: "root", Password: password, Database: database},
@@ -150,7 +151,7 @@ func (s *supervisor) getPersona(context.Context, string, struct{}) ([]byte, erro
 // fetches it from there on the others. An outdated one keeps only its accounts and settings.
 func (s *supervisor) obtainPersona(ctx context.Context) error {
 	path := filepath.Join(s.directory, PersonaFileName)
-	initial := persona.Persona{Version: persona.Version, Name: personaName, Accounts: listAccounts(s.plan.Services), Services: personaOverrides}
+	initial := persona.Persona{Version: persona.Version, Name: personaName, Accounts: s.listAccounts(), Services: personaOverrides}
 	if fileExists(path) {
 		existing, err := persona.Load(path)
 		if err != nil || personacheck.ValidateVersion(s.deployment, personaName, existing) == nil {
@@ -187,7 +188,7 @@ func (s *supervisor) obtainPersona(ctx context.Context) error {
 // listPersonaSources returns the first full host of each built-in protocol.
 func (s *supervisor) listPersonaSources() []Node {
 	var sources []Node
-	remaining := slices.Collect(maps.Keys(serviceTemplates))
+	remaining := ListAvailableProtocols()
 	for _, node := range s.plan.Nodes {
 		host, err := s.deployment.FindDecoyHost(node.Name)
 		if err != nil || node.Tier != protocol.Full {
@@ -201,14 +202,14 @@ func (s *supervisor) listPersonaSources() []Node {
 	return sources
 }
 
-func listAccounts(services []Service) []persona.Account {
+func (s *supervisor) listAccounts() []persona.Account {
 	var accounts []persona.Account
-	for _, service := range services {
-		if service.User != "" {
-			accounts = append(accounts, persona.Account{Protocol: service.Protocol, User: service.User, Password: service.Password})
+	for _, service := range s.plan.Services {
+		account := persona.Account{Protocol: s.deployment.GetDecoyProtocol(service.Protocol), User: service.User, Password: service.Password}
+		if service.User != "" && !slices.ContainsFunc(accounts, func(other persona.Account) bool { return reflect.DeepEqual(other, account) }) {
+			accounts = append(accounts, account)
 		}
 	}
-	accounts = slices.CompactFunc(accounts, func(a, b persona.Account) bool { return reflect.DeepEqual(a, b) })
 	return append(accounts, persona.Account{Protocol: "ssh", User: "admin", Password: password})
 }
 

@@ -101,7 +101,7 @@ func planLab(options Options) (topology, config.Deployment) {
 		options: options,
 		topology: topology{
 			Version: topologyVersion, Real: options.Real, StartTimeout: options.StartTimeout,
-			Protocols: slices.DeleteFunc(options.listProtocols(), options.replacesFullMachines),
+			Protocols: slices.DeleteFunc(options.listDecoyProtocols(), options.replacesFullMachines),
 			Hosts:     options.Hosts, HostTunnelPort: options.HostTunnelPort, HostTunnelVNI: 1 + rand.IntN(1<<24-1),
 		},
 		deployment: config.Deployment{
@@ -172,9 +172,10 @@ func (p *planner) addCheapDecoys() []config.Decoy {
 	for _, protocolName := range p.options.listProtocols() {
 		count, firstOffset := p.options.CheapCounts[protocolName], len(p.topology.Services)+1
 		service, _ := p.options.Attachment.findService(protocolName)
+		decoyProtocol := p.options.Attachment.getDecoyProtocol(protocolName)
 		for index := range count {
-			if !p.options.Attachment.replacesDecoys(protocol.Cheap, protocolName) {
-				decoys = append(decoys, config.Decoy{Name: formatName(protocolName, index), Tier: protocol.Cheap, Persona: personaName, Protocols: []string{protocolName}})
+			if !p.options.Attachment.replacesDecoys(protocol.Cheap, decoyProtocol) {
+				decoys = append(decoys, config.Decoy{Name: formatName(protocolName, index), Tier: protocol.Cheap, Persona: personaName, Protocols: []string{decoyProtocol}})
 			}
 			service.Address = offsetAddress(publicPrefix.Addr(), firstOffset+index)
 			service.Address6 = offsetAddress(publicPrefix6.Addr(), firstOffset+index)

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/netip"
@@ -161,8 +162,10 @@ type Binding struct {
 	SessionID string `json:"session_id"`
 	// Leg numbers the session's decoy connections, from 0.
 	Leg int `json:"leg,omitempty"`
-	// Protocol is the name of an adapter, such as "ssh".
-	Protocol string         `json:"protocol"`
+	// Protocol is the name of the protocol that decoys speak, such as "ssh".
+	Protocol string `json:"protocol"`
+	// Frontend is the name of the attacker's protocol, if that is another: see Descriptor.DecoyProtocol.
+	Frontend string         `json:"frontend,omitempty"`
 	Persona  string         `json:"persona"`
 	Source   netip.AddrPort `json:"source"`
 	Target   netip.AddrPort `json:"target"`
@@ -188,6 +191,9 @@ type Binding struct {
 	// HostKeys is set only for a whole machine.
 	HostKeys *HostKeys `json:"host_keys,omitempty"`
 }
+
+// GetAttackerProtocol returns the name of the adapter that faces the attacker.
+func (b Binding) GetAttackerProtocol() string { return cmp.Or(b.Frontend, b.Protocol) }
 
 // HostKeys holds the private SSH host keys of one public address, as PKCS #8.
 type HostKeys [][]byte

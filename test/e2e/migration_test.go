@@ -48,29 +48,13 @@ func (g *target) startPipedClient(command *exec.Cmd) *countingClient {
 }
 
 func (c *cluster) startMovingClients(t *testing.T) (clients []*movingClient) {
-	start := func(g *target, command *exec.Cmd, setup, increment, trigger string) {
-		client := &movingClient{countingClient: g.startPipedClient(command), trigger: trigger}
-		client.increment, clients = increment, append(clients, client)
-		client.sendLine(setup)
+	for _, name := range []string{"ssh", "postgres", "mysql", "smtp", "modbus", "s7comm"} {
+		description := protocolCases[name]
+		if name == "ssh" { // The PID of a job must stay valid too.
+			description.setup, description.increment = "d=$(mktemp -d); sleep 600 &", "kill -0 $! && echo >> $d/n; echo $(cat $d/n | wc -l) $d $!"
+		}
+		clients = append(clients, c.takeTarget(t, name).startMovingClient(description))
 	}
-	newCommand := func(program string, arguments ...string) *exec.Cmd {
-		return c.Command(lab.AttackerNamespace, append([]string{testenv.RequireProgram(t, program)}, arguments...)...)
-	}
-	// The name from mktemp and the PID must stay valid.
-	ssh := c.takeTarget(t, "ssh")
-	start(ssh, ssh.newSSHCommand("ssh", "-T", "-C", "-o", "RekeyLimit=256", "target", "bash"),
-		"d=$(mktemp -d); sleep 600 &", "kill -0 $! && echo >> $d/n; echo $(cat $d/n | wc -l) $d $!", "factor 91 > /dev/null")
-	const create, insert = "CREATE TEMPORARY TABLE t (id int, body text);", "INSERT INTO t VALUES (1, 'a'); SELECT count(*) FROM t;"
-	const createTable = "CREATE TABLE c AS SELECT 1 n;"
-	postgres, mysql := c.takeTarget(t, "postgres"), c.takeTarget(t, "mysql")
-	start(postgres, newCommand("psql", "-XAtq", fmt.Sprintf("postgres://%s:%s@%s/%s?sslmode=require", postgres.User, postgres.Password, postgres.Address, postgres.Database)),
-		create, insert, createTable)
-	start(mysql, newCommand("mariadb", "--no-defaults", "-BNnC", "--ssl", "--skip-reconnect", "-h"+mysql.Address.String(), "-u"+mysql.User, "-p"+mysql.Password, mysql.Database),
-		create, insert, createTable)
-	smtp, modbus, s7comm := c.takeTarget(t, "smtp"), c.takeTarget(t, "modbus"), c.takeTarget(t, "s7comm")
-	start(smtp, newCommand("python3", "testdata/counter.py", "smtp", smtp.Address6.String()), "", "count", "escalate")
-	start(modbus, newCommand("python3", "testdata/counter.py", "modbus", modbus.Address.String()), "", "count", "escalate")
-	start(s7comm, newCommand("node", "testdata/s7_counter.js", s7comm.Address.String(), fmt.Sprint(s7comm.Port)), "", "count", "escalate")
 	return clients
 }
 
@@ -308,15 +292,9 @@ func (c *cluster) startTyping(t *testing.T) (stop func()) {
 	for _, setup := range []string{"", "factor 91; "} {
 		g := c.takeTarget(t, "ssh")
 		terminal := g.startPipedClient(g.newSSHCommand("ssh", "-tt", "target"))
-		readThrough := func(suffix string) (text string, err error) {
-			for piece := ""; err == nil && !strings.HasSuffix(text, suffix); text += piece {
-				piece, err = terminal.stdout.ReadString(suffix[len(suffix)-1])
-			}
-			return text, err
-		}
-		_, err := readThrough("# ")
+		_, err := readThrough(terminal.stdout, "# ")
 		terminal.sendLine(setup + "echo ready")
-		_, promptErr := readThrough("# ")
+		_, promptErr := readThrough(terminal.stdout, "# ")
 		testenv.RequireNoError(t, errors.Join(err, promptErr))
 		load.Go(func() error {
 			for count := 1; !isStopped.Load(); count++ {
@@ -328,7 +306,7 @@ func (c *cluster) startTyping(t *testing.T) (stop func()) {
 					}
 				}
 				_, writeErr := io.WriteString(terminal.stdin, "\r")
-				if reply, err := readThrough("# "); !regexp.MustCompile(fmt.Sprint(`[\r\n]`, count, `\r\n`)).MatchString(reply) {
+				if reply, err := readThrough(terminal.stdout, "# "); !regexp.MustCompile(fmt.Sprint(`[\r\n]`, count, `\r\n`)).MatchString(reply) {
 					return fmt.Errorf("command %d has the reply %q: %w", count, reply, errors.Join(writeErr, err))
 				}
 			}

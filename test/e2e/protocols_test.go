@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -19,8 +18,7 @@ import (
 
 func (g *target) runClient(stdin, program string, arguments ...string) string {
 	g.t.Helper()
-	argv := append([]string{testenv.RequireProgram(g.t, program)}, arguments...)
-	return g.run(g.Command(lab.AttackerNamespace, argv...), strings.NewReader(stdin))
+	return g.run(g.newClientCommand(program, arguments...), strings.NewReader(stdin))
 }
 
 func expectContains(t *testing.T, actual, expected string) {
@@ -61,30 +59,21 @@ func checkMail(g *target, firstRecipient, tier, handoff string) {
 	expectContains(g.t, g.readLoggedInput(g.expectSession(tier, handoff).ID), body)
 }
 
-func TestIndustrialClients(t *testing.T) {
-	t.Parallel()
-	// The S7 rule matches the second write alone, so that the first is replayed.
-	const rules = "{version: 1, hold_timeout_ms: 60000, escalate: {modbus: ['^10'], s7comm: ['^05.*7e57$']}}"
-	c := startCluster(t, lab.Options{CheapCounts: map[string]int{"modbus": 3, "s7comm": 3}, Rules: []byte(rules), ReturnTTL: time.Hour})
-	t.Run("mbpoll", func(t *testing.T) {
-		g := c.takeTarget(t, "modbus")
-		g.runClient("", "mbpoll", "-1", "-o", "10", "-r", "1", g.Address.String(), "11")
-		g.expectSession("cheap", "none")
-		expectContains(t, g.runClient("", "mbpoll", "-1", "-o", "10", "-r", "1", g.Address.String()), "[1]: \t11")
+func checkCheapMbpoll(g *target) {
+	g.runClient("", "mbpoll", "-1", "-o", "10", "-r", "1", g.Address.String(), "11")
+	g.expectSession("cheap", "none")
+	expectContains(g.t, g.runClient("", "mbpoll", "-1", "-o", "10", "-r", "1", g.Address.String()), "[1]: \t11")
+}
 
-		g = c.takeTarget(t, "modbus")
-		g.runClient("", "mbpoll", "-1", "-o", "10", "-r", "2", g.Address.String(), "22", "33")
-		g.expectSession("full", "committed")
-		expectContains(t, g.runClient("", "mbpoll", "-1", "-o", "10", "-r", "2", "-c", "2", g.Address.String()), "[2]: \t22\n[3]: \t33")
-	})
-	t.Run("pipelined Modbus", func(t *testing.T) { checkPipelinedModbus(c.takeTarget(t, "modbus")) })
-	t.Run("nodeS7", func(t *testing.T) {
-		_, err := os.Stat("testdata/node_modules/nodes7")
-		testenv.Require(t, err == nil, "the test needs `npm ci` in test/e2e/testdata")
-		g := c.takeTarget(t, "s7comm")
-		expectEqual(t, g.runClient("", "node", "testdata/s7_client.js", g.Address.String(), fmt.Sprint(g.Port)), `{"DB1,INT0":1234,"DB1,INT2":32343}`)
-		g.expectSession("full", "committed")
-	})
+func checkEscalatingMbpoll(g *target) {
+	g.runClient("", "mbpoll", "-1", "-o", "10", "-r", "2", g.Address.String(), "22", "33")
+	g.expectSession("full", "committed")
+	expectContains(g.t, g.runClient("", "mbpoll", "-1", "-o", "10", "-r", "2", "-c", "2", g.Address.String()), "[2]: \t22\n[3]: \t33")
+}
+
+func checkNodeS7(g *target) {
+	expectEqual(g.t, g.runClient("", "node", "testdata/s7_client.js", g.Address.String(), fmt.Sprint(g.Port)), `{"DB1,INT0":1234,"DB1,INT2":32343}`)
+	g.expectSession("full", "committed")
 }
 
 // checkPipelinedModbus sends a write, the trigger and a read in one segment,

@@ -112,7 +112,7 @@ func (b *backtest) addSessions(items []index.FeedItem) {
 	for position := range items {
 		item := &items[position]
 		if sessions[item.SessionID] == nil {
-			sessions[item.SessionID] = &session{backtest: b, protocol: item.Session.Protocol}
+			sessions[item.SessionID] = &session{backtest: b, protocol: item.Session.GetMessageProtocol()}
 		}
 		sessions[item.SessionID].prepareItem(item)
 	}

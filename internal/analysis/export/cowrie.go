@@ -16,6 +16,7 @@ import (
 	"decoysplice/internal/base/exactjson"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/shell"
 )
 
 // timestampLayout is that of Cowrie, and valid in STIX.
@@ -44,7 +45,7 @@ func convertItem(item index.FeedItem) []jsonObject {
 			"shasum": item.File.SHA256, "outfile": item.File.SHA256, "size": item.File.Size, "method": item.File.Method, "partial": item.File.Partial,
 			"destfile": item.File.Name, "duplicate": item.IsDuplicate,
 		}
-	case item.Event == nil && item.Session.Protocol != "ssh":
+	case item.Event == nil && item.Session.GetMessageProtocol() != shell.Protocol:
 		fields = jsonObject{"eventid": "decoysplice.request", "message": item.Session.Protocol + ": " + item.Command, "input": item.Command}
 	case item.Event == nil:
 		fields = jsonObject{"eventid": "cowrie.command.input", "message": "CMD: " + item.Command, "input": item.Command}

@@ -86,7 +86,7 @@ func extractPayload(entry record.Record, session view.Session) []byte {
 		return postgres.Adapter{}.GetWireData(message)
 	case session.Protocol == mysql.Name:
 		return mysql.Adapter{}.GetWireData(message)
-	case session.Protocol != "ssh", message.Kind == shell.KindData, message.Kind == shell.KindStderr, message.Kind == shell.KindSFTP:
+	case !session.HasShell(), message.Kind == shell.KindData, message.Kind == shell.KindStderr, message.Kind == shell.KindSFTP:
 		return message.Data
 	case message.Kind == shell.KindExec:
 		return []byte(message.Command + "\n")

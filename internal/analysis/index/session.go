@@ -29,6 +29,8 @@ const maxSummaryTextSize = 256
 type Summary struct {
 	ID       record.SessionID `json:"id"`
 	Protocol string           `json:"protocol"`
+	// DecoyProtocol is that of event.Connect.
+	DecoyProtocol string `json:"decoy_protocol,omitempty"`
 	// Tier is that of the last primary, and "cheap" if there was none.
 	Tier    string         `json:"tier"`
 	Handoff string         `json:"handoff"`
@@ -61,6 +63,9 @@ type Summary struct {
 	// legs is nil unless a follower was promoted or a decoy has reported a file. The pointer keeps Summary comparable.
 	legs *legHistory
 }
+
+// GetMessageProtocol returns the protocol of the session's messages, and of the rules that apply to them.
+func (s Summary) GetMessageProtocol() string { return cmp.Or(s.DecoyProtocol, s.Protocol) }
 
 // sessionState is a row of the sessions table. Applying a session's records in
 // any order gives the same state.
@@ -173,6 +178,7 @@ func (s *sessionState) applyEvent(activity Activity) (terms []term) {
 	switch details := activity.Event.(type) {
 	case event.Connect:
 		s.Protocol, s.Persona, s.Proxy = details.Protocol, details.Persona, cmp.Or(s.Proxy, details.Proxy)
+		s.DecoyProtocol = details.DecoyProtocol
 		s.Source, s.Target, s.StartTime = details.Source, details.Target, activity.Time
 		terms = append(listAddressTerms(termSource, s.Source.Addr()), listAddressTerms(termTarget, s.Target.Addr())...)
 		terms = append(terms, newTerm(termProtocol, strings.ToLower(s.Protocol)), newTerm(termPort, strconv.Itoa(int(s.Target.Port()))))

@@ -3,6 +3,7 @@
 package upload
 
 import (
+	"cmp"
 	"encoding/json"
 	"io"
 	"maps"
@@ -97,7 +98,7 @@ func (e *Extractor) AddRecord(entry record.Record) {
 	if entry.Type == record.Event && e.protocolName == "" {
 		details, _ := entry.DecodeEvent() // Only a valid Connect matters.
 		connect, _ := details.(event.Connect)
-		e.protocolName = connect.Protocol
+		e.protocolName = cmp.Or(connect.DecoyProtocol, connect.Protocol)
 	}
 	if entry.Type != record.Input && entry.Type != record.Output {
 		return
@@ -117,7 +118,7 @@ func (e *Extractor) AddRecord(entry record.Record) {
 	case current == nil && entry.Type == record.Input:
 		e.openChannel(message)
 	case current == nil:
-	case e.protocolName == "ssh" && message.Kind == shell.KindClose:
+	case e.protocolName == shell.Protocol && message.Kind == shell.KindClose:
 		current.interrupt()
 		delete(e.channels, message.Channel)
 	case entry.Type == record.Input:
@@ -147,7 +148,7 @@ func (e *Extractor) openChannel(input protocol.Message) {
 	case e.protocolName == smtp.Name:
 		opened = &mailDecoder{extractor: e}
 		opened.addInput(input)
-	case e.protocolName != "ssh":
+	case e.protocolName != shell.Protocol:
 		return
 	case input.Kind == shell.KindSubsystem:
 		opened, e.terminal = newSFTPDecoder(e), nil

@@ -55,7 +55,7 @@ var errRecordingTooLong = fmt.Errorf("playback ends after %d MiB; the asciicast 
 // ReadFrames calls visit for what the attacker saw. Commands that were sent
 // without a terminal are shown after a prompt, and all channels share one screen.
 func (s Session) ReadFrames(ctx context.Context, visit func(Frame) error) error {
-	r := &recording{Session: s, dissector: dissect.New(s.Protocol), hasTerminal: map[uint32]bool{}}
+	r := &recording{Session: s, dissector: dissect.New(s.getMessageProtocol()), hasTerminal: map[uint32]bool{}}
 	err := s.ReadEntries(ctx, func(entry Entry) (err error) {
 		r.frames = r.frames[:0]
 		r.renderEntry(entry)
@@ -98,7 +98,7 @@ func (r *recording) renderEntry(entry Entry) {
 	}
 	message, _ := entry.DecodeMessage() // A malformed message is empty.
 	switch {
-	case r.isSSH():
+	case r.HasShell():
 		r.renderChannel(message, entry.Type)
 	case entry.Type == record.Input:
 		r.renderParts(r.dissector.DescribeInput(message)...)

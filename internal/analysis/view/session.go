@@ -12,13 +12,15 @@ import (
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/shell"
 )
 
 // Session refers to one session of a log.
 type Session struct {
-	Log      Log
-	ID       record.SessionID
-	Protocol string
+	Log Log
+	ID  record.SessionID
+	// Protocol and DecoyProtocol are those of event.Connect.
+	Protocol, DecoyProtocol string
 	// IsAbridged shortens long data in the timeline, and a long recording. Each omission is marked.
 	IsAbridged bool
 	// LastSequence, unless zero, is that of a record which the log is known to have had.
@@ -89,7 +91,9 @@ func (s Session) ReadEntries(ctx context.Context, visit func(Entry) error) error
 		return visitErr
 	}
 	var finder unparsedFinder = &cleartextFinder{protocolName: s.Protocol}
-	if s.isSSH() {
+	if s.DecoyProtocol != "" {
+		finder = eventFinder{}
+	} else if s.HasShell() {
 		finder = newSSHFinder(visitPiece)
 	}
 	var splice spliceFilter
@@ -125,4 +129,7 @@ func (e Entry) DescribeGap() string {
 	return fmt.Sprintf("gap: %d records are missing before sequence %d", e.MissingCount, e.Sequence)
 }
 
-func (s Session) isSSH() bool { return s.Protocol == "ssh" }
+// HasShell reports whether the session has the messages of package shell.
+func (s Session) HasShell() bool { return s.getMessageProtocol() == shell.Protocol }
+
+func (s Session) getMessageProtocol() string { return cmp.Or(s.DecoyProtocol, s.Protocol) }

@@ -80,7 +80,7 @@ func (s Session) ReadTimeline(ctx context.Context, visit func(Item) error) error
 	if err != nil && !errors.Is(err, reader.ErrIncomplete) {
 		return err
 	}
-	t, abridged := &timeline{Session: s, dissector: dissect.New(s.Protocol), visit: visit, keys: map[uint32][]byte{}}, &abridger{visit: visit}
+	t, abridged := &timeline{Session: s, dissector: dissect.New(s.getMessageProtocol()), visit: visit, keys: map[uint32][]byte{}}, &abridger{visit: visit}
 	if s.IsAbridged {
 		t.visit = abridged.addItem
 	}

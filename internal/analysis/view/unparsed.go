@@ -42,6 +42,18 @@ func addUnparsed(finder unparsedFinder, entry *Entry) {
 	}
 }
 
+// eventFinder serves an adapter that translates its protocol, and that records the rest as event.Plaintext.
+type eventFinder struct{}
+
+func (eventFinder) addWire([]byte) []byte                    { return nil }
+func (eventFinder) addInput(protocol.Message) ([]byte, bool) { return nil, false }
+func (eventFinder) takeRest() []byte                         { return nil }
+
+func (eventFinder) addEvent(details event.Event) []byte {
+	plaintext, _ := details.(event.Plaintext)
+	return plaintext.Data
+}
+
 // cleartextFinder serves the protocols whose inputs carry their wire bytes.
 type cleartextFinder struct {
 	protocolName string

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -27,14 +28,34 @@ func (d *Deployment) FindService(target netip.AddrPort) (persona, protocol strin
 	return "", "", false
 }
 
-// ListProtocols returns the names of the built-in and the operator's protocols.
+// ListServiceProtocols returns the protocols that a port can have: the built-in ones and the operator's.
+func (d *Deployment) ListServiceProtocols() []string {
+	names := slices.DeleteFunc(adapters.ListNames(), d.definesProtocol)
+	return append(names, sortKeys(d.Protocols)...)
+}
+
+// ListProtocols returns the protocols that decoys, personas and rules can name.
 func (d *Deployment) ListProtocols() []string {
-	return slices.Concat(adapters.ListNames(), sortKeys(d.Protocols))
+	return slices.DeleteFunc(d.ListServiceProtocols(), func(name string) bool { return d.GetDecoyProtocol(name) != name })
+}
+
+// GetDecoyProtocol returns the protocol whose decoys serve a port with protocolName.
+func (d *Deployment) GetDecoyProtocol(protocolName string) string {
+	if d.definesProtocol(protocolName) {
+		return protocolName
+	}
+	return cmp.Or(adapters.GetDescriptor(protocolName).DecoyProtocol, protocolName)
+}
+
+func (d *Deployment) definesProtocol(name string) bool {
+	_, isDefined := d.Protocols[name]
+	return isDefined
 }
 
 func (d *Deployment) validateProtocols(v validator) {
 	for _, name := range sortKeys(d.Protocols) {
-		if slices.Contains(adapters.ListNames(), name) {
+		// A protocol that borrows another's decoys may be replaced, to give it decoys of its own.
+		if adapters.GetDescriptor(name).DecoyProtocol == name {
 			v.selectPath(name).reportf("protocol %q is built in and cannot be redefined", name)
 		}
 		if err := d.Protocols[name].Validate(); err != nil {
@@ -67,7 +88,7 @@ func (s Service) validate(v validator) {
 		if port == 0 {
 			v.selectPath("ports", port).reportf("port is 0, expected 1 to 65535")
 		}
-		v.selectPath("ports", port).requireProtocol(s.Ports[port])
+		v.selectPath("ports", port).requireProtocol(v.deployment.GetDecoyProtocol(s.Ports[port]))
 	}
 }
 

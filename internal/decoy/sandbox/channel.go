@@ -130,6 +130,11 @@ func (c *channel) startProcess(request protocol.Message, lastPID int) (err error
 		return err
 	}
 	s.hasRunProgram = true
+	var terminalPath string
+	if c.terminal != nil {
+		terminalPath = c.terminal.getPath()
+	}
+	program.Environment = append(program.Environment, shell.ListConnectionVariables(s.binding, terminalPath)...)
 	if c.process, err = s.sandbox.startProcess(program, stdio); err == nil && c.terminal != nil {
 		// The reply follows the fork, which startTime must not precede.
 		_, err = s.sandbox.call(s.sandbox.ctx, &control.RaiseLastPID{PID: lastPID}, 0)
@@ -180,7 +185,6 @@ func (c *channel) openPTY(program *control.Start) ([3]int, error) {
 		TerminalIndex: terminal.index, User: s.account.Name,
 		Host: s.binding.Source.Addr().Unmap().String(), Time: int(s.binding.StartTime.Unix()),
 	}
-	program.Environment = append(program.Environment, "SSH_TTY="+terminal.getPath())
 	if name := c.setup.Terminal.Term; name != "" {
 		program.Environment = append(program.Environment, "TERM="+name)
 	}

@@ -67,7 +67,7 @@ func (s *Sandbox) OpenShell(ctx context.Context, binding protocol.Binding) (prot
 		sandbox:     s,
 		binding:     binding,
 		account:     account,
-		environment: buildEnvironment(binding, account),
+		environment: buildEnvironment(account),
 		outputs:     make(chan protocol.Message, outputQueueLimit),
 		credits:     shell.NewOutputCredits(binding),
 		plan:        shell.NewPIDPlan(binding),
@@ -94,13 +94,12 @@ func (s *Sandbox) EnsureAccount(ctx context.Context, name string) (control.Accou
 	return account, err
 }
 
-// buildEnvironment returns the variables that sshd sets for every channel.
-func buildEnvironment(binding protocol.Binding, account control.Account) []string {
+// buildEnvironment returns the variables that every channel of account has.
+func buildEnvironment(account control.Account) []string {
 	searchPath := userSearchPath
 	if account.UID == 0 {
 		searchPath = rootSearchPath
 	}
-	source := fmt.Sprintf("%s %d", binding.Source.Addr().Unmap(), binding.Source.Port())
 	return []string{
 		"USER=" + account.Name,
 		"LOGNAME=" + account.Name,
@@ -110,8 +109,6 @@ func buildEnvironment(binding protocol.Binding, account control.Account) []strin
 		"MOTD_SHOWN=pam",
 		"XDG_SESSION_TYPE=tty",
 		"XDG_SESSION_CLASS=user",
-		fmt.Sprintf("SSH_CLIENT=%s %d", source, binding.Target.Port()),
-		fmt.Sprintf("SSH_CONNECTION=%s %s %d", source, binding.Target.Addr().Unmap(), binding.Target.Port()),
 	}
 }
 

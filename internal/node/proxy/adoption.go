@@ -113,8 +113,8 @@ func (a *restoredSession) installConversation() {
 
 // findIdentity fails if current cannot serve the session of binding.
 func (s *server) findIdentity(current *settings, binding protocol.Binding) (*persona.Identity, error) {
-	if current.findPersona(binding.Persona) == nil || current.adapters[binding.Protocol] == nil {
-		return nil, fmt.Errorf("the inventory no longer has persona %q or protocol %q", binding.Persona, binding.Protocol)
+	if current.findPersona(binding.Persona) == nil || current.adapters[binding.GetAttackerProtocol()] == nil {
+		return nil, fmt.Errorf("the inventory no longer has persona %q or protocol %q", binding.Persona, binding.GetAttackerProtocol())
 	}
 	return s.identities.Get(current.findPersona(binding.Persona), binding.Target.Addr())
 }

@@ -69,20 +69,25 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 		s.gate.Reject(socket)
 		return
 	}
+	connect := event.Connect{Protocol: protocolName, Persona: personaName, Proxy: s.node.Name, Source: source, Target: target}
+	var frontend string
+	if decoyProtocol := current.deployment.GetDecoyProtocol(protocolName); decoyProtocol != protocolName {
+		frontend, protocolName, connect.DecoyProtocol = protocolName, decoyProtocol, decoyProtocol
+	}
 	sessionID := record.NewSessionID()
 	c := s.newConnection(ctx, current, socket, protocol.Binding{
-		SessionID: sessionID.String(), Protocol: protocolName, Persona: personaName,
+		SessionID: sessionID.String(), Protocol: protocolName, Frontend: frontend, Persona: personaName,
 		Source: source, Target: target, StartTime: time.Now(), Seed: rand.Uint64(), GrantsCredits: true,
 		HasExternalMachines: hasExternalMachines(current.deployment, personaName, protocolName), OmitsPayloads: current.deployment.ReturnTTL == 0,
 	}, s.capture.OpenStream(sessionID))
-	s.metrics.sessions.Increment(protocolName)
-	c.Record(event.Connect{Protocol: protocolName, Persona: personaName, Proxy: s.node.Name, Source: source, Target: target})
+	s.metrics.sessions.Increment(connect.Protocol)
+	c.Record(connect)
 	c.closeLog(c.runSession(ctx, socket))
 }
 
 // newConnection returns a connection without a gate. The caller must call closeLog or releaseLog.
 func (s *server) newConnection(ctx context.Context, current *settings, socket *net.TCPConn, binding protocol.Binding, log *writer.Stream) *connection {
-	c := &connection{server: s, tcp: socket, settings: current, binding: binding, profile: current.profiles[binding.Persona], adapter: current.adapters[binding.Protocol]}
+	c := &connection{server: s, tcp: socket, settings: current, binding: binding, profile: current.profiles[binding.Persona], adapter: current.adapters[binding.GetAttackerProtocol()]}
 	c.arrivalTime, c.socket.queue.changed.L = time.Now(), &c.socket.queue.mutex
 	c.socket.log, c.socket.waitSeconds = log, s.metrics.captureWait
 	c.socket.ctx, c.socket.cancel = context.WithCancelCause(context.WithoutCancel(ctx)) // trackConnection ends it.

@@ -24,7 +24,7 @@ func (s *server) registerMetrics(m *monitor.Monitor) {
 	latencyBounds := []float64{0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.025, 0.05, 0.1, 0.25, 1, 5}
 	captureWait := m.NewHistogram("capture_wait_seconds", "Time for which a write to an attacker waited for the capture log.", latencyBounds...)
 	s.metrics = metrics{
-		sessions:     m.NewCounterSet("sessions_total", "Attacker connections.", "protocol", s.settings.Load().deployment.ListProtocols()...),
+		sessions:     m.NewCounterSet("sessions_total", "Attacker connections.", "protocol", s.settings.Load().deployment.ListServiceProtocols()...),
 		rejections:   m.NewCounterSet("sessions_failed_total", "Connections that the proxy refused or lost by its own fault.", "cause", "limit", "overload", "evicted", "decoy", "visit", "capture", "panic"),
 		handoffs:     m.NewCounterSet("handoffs_total", "Escalations by their first outcome.", "outcome", "committed", "aborted"),
 		aborts:       m.NewCounterSet("handoff_aborts_total", "Aborted handoffs.", "cause", "divergence", "hold timeout", "no slot", "pinned", "attacker"),

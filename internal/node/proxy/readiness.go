@@ -34,9 +34,10 @@ func (s *server) isReady() bool {
 // checkServices reports a service on which no session can start. Switches ignore
 // that, since the proxy still serves the others.
 func (s *server) checkServices() error {
-	for _, service := range s.settings.Load().deployment.Services {
+	deployment := s.settings.Load().deployment
+	for _, service := range deployment.Services {
 		for port, protocolName := range service.Ports {
-			if !s.decoys.CanStartSession(service.Persona, protocolName) {
+			if protocolName = deployment.GetDecoyProtocol(protocolName); !s.decoys.CanStartSession(service.Persona, protocolName) {
 				return fmt.Errorf("no cheap %s decoy of the persona %q is available for port %d", protocolName, service.Persona, port)
 			}
 		}

@@ -10,10 +10,12 @@ import (
 	"decoysplice/internal/protocol/s7comm"
 	"decoysplice/internal/protocol/smtp"
 	"decoysplice/internal/protocol/ssh"
+	"decoysplice/internal/protocol/telnet"
 )
 
 var builtinDescriptors = []*protocol.Descriptor{
 	ssh.Descriptor.FillDefaults(),
+	telnet.Descriptor.FillDefaults(),
 	smtp.Descriptor.FillDefaults(),
 	postgres.Descriptor.FillDefaults(),
 	mysql.Descriptor.FillDefaults(),

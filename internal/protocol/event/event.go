@@ -16,11 +16,13 @@ type Event interface {
 
 // Connect is the first record of a session.
 type Connect struct {
-	Protocol string         `json:"protocol"`
-	Persona  string         `json:"persona"`
-	Proxy    string         `json:"proxy"`
-	Source   netip.AddrPort `json:"source"`
-	Target   netip.AddrPort `json:"target"`
+	Protocol string `json:"protocol"`
+	// DecoyProtocol is the protocol of the session's messages, if that is another.
+	DecoyProtocol string         `json:"decoy_protocol,omitempty"`
+	Persona       string         `json:"persona"`
+	Proxy         string         `json:"proxy"`
+	Source        netip.AddrPort `json:"source"`
+	Target        netip.AddrPort `json:"target"`
 }
 
 // Close is the last record of a session whose proxy survived.
@@ -141,7 +143,7 @@ const (
 	GuessCorrected GuessOutcome = "corrected"
 )
 
-// Plaintext holds bytes that the attacker sent inside TLS and that are in no
+// Plaintext holds bytes that the attacker sent inside TLS or at a Telnet login, and that are in no
 // input, such as a login or an unfinished line.
 type Plaintext struct {
 	Data []byte `json:"data"`

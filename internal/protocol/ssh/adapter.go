@@ -52,7 +52,7 @@ func (a *adapter) Accept(ctx context.Context, conn net.Conn, host protocol.Host)
 	if err != nil {
 		return nil, protocol.Login{}, err
 	}
-	server.IsRoot, server.IsAddedUser = login.User == "root", isAddedUser(host.Persona(), login.User)
+	server.IsRoot, server.IsAddedUser = login.User == "root", shell.IsAddedUser(host.Persona(), login.User)
 	return server, login, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/ssh/wire"
 )
 
@@ -175,11 +176,7 @@ func (a *authenticator) handlePassword(fields *wire.Reader) error {
 
 // checkPassword applies the visit's password, or else the persona's, and records the attempt.
 func (a *authenticator) checkPassword(method, password string) bool {
-	stored := protocol.QueryAccount(a.host, protocol.AccountQuery{User: a.user, Password: []byte(password)})
-	isValid := stored.IsPasswordValid
-	if stored.PasswordHash == "" {
-		isValid = protocol.TryPersonaPassword(a.host, protocolName, a.user, password)
-	}
+	stored, isValid := shell.CheckPassword(a.host, a.user, password)
 	isValid = isValid && a.service == connectionService
 	if isValid {
 		a.verdict, a.verdictKey = a.askServer(stored, protocol.LoginQuery{Method: protocol.LoginByPassword}), nil

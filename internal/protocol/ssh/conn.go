@@ -91,8 +91,7 @@ func (c *serverConn) Close() error {
 	defer c.mutex.Unlock()
 	for _, channel := range c.Channels {
 		if !c.isRestored { // No echo can follow.
-			channel.Stdin.Line.Screen.IsUnknown = true
-			c.finishLine(&channel.Stdin)
+			channel.Stdin.Keyboard.AbandonLine(c.host)
 		}
 	}
 	c.setError(net.ErrClosed)

@@ -15,7 +15,7 @@ import (
 // readLastCommand types keys on a terminal of user.
 func readLastCommand(t *testing.T, user, keys string) (command string) {
 	s := startSession(t)
-	s.server.IsAddedUser = isAddedUser(s.host.Persona(), user)
+	s.server.IsAddedUser = shell.IsAddedUser(s.host.Persona(), user)
 	s.sendPackets(encodeOpen(0, 0), encodeRequest(0, "pty-req", "xterm", 80, 24, 0, 0, ""), encodeRequest(0, "shell"), encode(wire.ChannelData, 0, keys))
 	for remainingCount := strings.Count(keys, "\r"); remainingCount > 0; {
 		if input := s.readInput(); input.Has(protocol.Submit) {

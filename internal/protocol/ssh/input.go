@@ -40,10 +40,9 @@ const (
 // stdinState is what each stdinMode retains between packets.
 type stdinState struct {
 	PartialLine []byte
-	Editor      shell.LineEditor
+	Keyboard    shell.Keyboard
 	Framer      shell.SFTPFramer
 	Tracker     shell.SFTPTracker
-	Line        lineState
 }
 
 // queueInput passes input to Read, unless the decoy has no such channel.
@@ -130,21 +129,9 @@ func (c *serverConn) submitLine(channel *channel) {
 }
 
 func (c *serverConn) splitKeys(channel *channel, data []byte, flags protocol.Flags) (rest []byte) {
-	channel.Stdin.Editor.IgnoresBoth = c.IsAddedUser
-	for index, key := range data {
-		if index > 0 && (key == '\r' || key == '\n' || channel.Stdin.Editor.IsSlowKey(key)) {
-			data, rest = data[:index], data[index:]
-			break
-		}
-		channel.Stdin.Line.observeKey(key)
-		if line, isSubmitted := channel.Stdin.Editor.Feed(key); isSubmitted {
-			input := protocol.Message{Kind: shell.KindData, Flags: flags | protocol.Submit | protocol.Stream, Data: []byte{key}, Command: line}
-			channel.Stdin.Line.observeSubmit(&input)
-			c.queueInput(channel, input)
-			return data[1:]
-		}
-	}
-	c.queueData(channel, flags|protocol.Opaque, bytes.Clone(data), "")
+	channel.Stdin.Keyboard.Editor.IgnoresBoth = c.IsAddedUser
+	input, rest := channel.Stdin.Keyboard.SplitKeys(data, flags)
+	c.queueInput(channel, input)
 	return rest
 }
 

@@ -35,7 +35,7 @@ func (c *serverConn) Write(messages ...protocol.Message) error {
 			c.releaseWindow(channel, 0)
 		}
 		if channel.Mode == modeInteractive && !channel.IsEnded {
-			c.observeTerminalOutput(channel, message)
+			channel.Stdin.Keyboard.ObserveOutput(message, channel.Setup.Terminal.Size, c.host)
 		}
 		c.sendOutput(channel, message)
 	}

@@ -1,6 +1,7 @@
 """Prints a count that depends on the server's state, for each line of stdin.
 
-The line "escalate" sends the trigger instead. Usage: counter.py smtp|modbus HOST
+The line "escalate" sends the trigger instead. Usage: counter.py smtp|modbus HOST, or counter.py telnet HOST USER PASSWORD,
+which types each line into a shell and prints its output instead.
 """
 
 import smtplib
@@ -41,4 +42,23 @@ def count_in_register(host):
             print(count, "modbus", flush=True)
 
 
-{"smtp": count_recipients, "modbus": count_in_register}[sys.argv[1]](sys.argv[2])
+def relay_to_shell(host: str, user: str, password: str) -> None:
+    connection = socket.create_connection((host, 23))
+
+    def enter_line(line: str) -> bytes:
+        connection.sendall(line.encode() + b"\r\n")
+        reply = b""
+        while not reply.endswith(b":~# "):
+            piece = connection.recv(4096)
+            if not piece:
+                raise EOFError(reply)
+            reply += piece
+        return reply
+
+    enter_line(f"{user}\r\n{password}")
+    for line in sys.stdin:
+        for output in enter_line(line.rstrip("\n")).split(b"\r\n")[1:-1]:
+            print(output.decode(), flush=True)
+
+
+{"smtp": count_recipients, "modbus": count_in_register, "telnet": relay_to_shell}[sys.argv[1]](*sys.argv[2:])

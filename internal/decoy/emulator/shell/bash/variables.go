@@ -2,7 +2,6 @@ package bash
 
 import (
 	"cmp"
-	"fmt"
 	"hash/fnv"
 	"maps"
 	"path"
@@ -14,6 +13,7 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/kernel"
 	"decoysplice/internal/decoy/emulator/shell/profile"
 	"decoysplice/internal/decoy/emulator/shell/text"
+	"decoysplice/internal/protocol/shell"
 )
 
 const (
@@ -41,15 +41,11 @@ var (
 func buildEnvironment(p *kernel.Process, mode string, client []string) []text.Text {
 	recorded, isRecorded := p.Render(profile.PrefixEnvironment + profile.FormatShellKey(p.Account.UID == 0, mode))
 	p.EscalateUnless(isRecorded)
-	source, target := p.Binding.Source, p.Binding.Target
-	session := []string{
-		"USER=" + p.Account.Name, "LOGNAME=" + p.Account.Name, "HOME=" + p.Account.Home,
-		fmt.Sprintf("SSH_CLIENT=%s %d %d", source.Addr().Unmap(), source.Port(), target.Port()),
-		fmt.Sprintf("SSH_CONNECTION=%s %d %s %d", source.Addr().Unmap(), source.Port(), target.Addr().Unmap(), target.Port()),
-	}
+	var terminalPath string
 	if p.Terminal != nil {
-		session = append(session, "SSH_TTY=/dev/"+p.Terminal.GetName())
+		terminalPath = "/dev/" + p.Terminal.GetName()
 	}
+	session := append(shell.ListConnectionVariables(p.Binding, terminalPath), "USER="+p.Account.Name, "LOGNAME="+p.Account.Name, "HOME="+p.Account.Home)
 	var environment []text.Text
 	for _, pair := range slices.Concat(client, strings.Split(recorded.Data, "\n"), session) {
 		environment = append(environment, text.New(pair))

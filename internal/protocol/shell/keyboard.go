@@ -1,37 +1,58 @@
-package ssh
+package shell
 
 import (
+	"bytes"
 	"cmp"
 	"strings"
 
-	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
-	"decoysplice/internal/protocol/shell"
 )
 
-// isAddedUser reports whether a visit has created the account of user. It then usually
-// has the .bashrc of /etc/skel, which sets HISTCONTROL. The bundled accounts do not.
-func isAddedUser(p *persona.Persona, user string) bool {
-	return user != "root" && len(p.ListPasswords(protocolName, user)) == 0 && p.FindOpenAccount(protocolName, user) == nil &&
-		p.Services[protocolName]["authorized_keys."+user] == ""
+// Keyboard turns the keys of an attacker's terminal into inputs. The zero value is ready for use.
+type Keyboard struct {
+	Editor LineEditor
+	Line   lineState
+}
+
+// SplitKeys returns one input, with flags, from the start of keys, which must not be empty.
+func (k *Keyboard) SplitKeys(keys []byte, flags protocol.Flags) (input protocol.Message, rest []byte) {
+	for index, key := range keys {
+		if index > 0 && (key == '\r' || key == '\n' || k.Editor.IsSlowKey(key)) {
+			keys, rest = keys[:index], keys[index:]
+			break
+		}
+		k.Line.observeKey(key)
+		if line, isSubmitted := k.Editor.Feed(key); isSubmitted {
+			input = protocol.Message{Kind: KindData, Flags: flags | protocol.Submit | protocol.Stream, Data: []byte{key}, Command: line}
+			k.Line.observeSubmit(&input)
+			return input, keys[1:]
+		}
+	}
+	return protocol.Message{Kind: KindData, Flags: flags | protocol.Opaque | protocol.Stream, Data: bytes.Clone(keys)}, rest
+}
+
+// AbandonLine records a line whose echo can no longer arrive.
+func (k *Keyboard) AbandonLine(host protocol.Host) {
+	k.Line.Screen.IsUnknown = true
+	k.finishLine(host)
 }
 
 // promptPhase is what the output of a terminal currently consists of.
 type promptPhase uint8
 
 const (
-	// phaseRunning lasts until the end of a prompt.
-	phaseRunning promptPhase = iota
-	// phaseEditing is the echo of a line.
-	phaseEditing
-	// phaseConfirming is the rest of the echo of a line whose Command is a guess.
-	phaseConfirming
+	// outputOfProgram lasts until the end of a prompt.
+	outputOfProgram promptPhase = iota
+	// outputOfEditor is the echo of a line.
+	outputOfEditor
+	// outputOfGuess is the rest of the echo of a line whose Command is a guess.
+	outputOfGuess
 )
 
 // lineState reads a line from its echo, if the shell's history, completion or key bindings have built it.
 type lineState struct {
-	Screen shell.Screen
+	Screen Screen
 	Phase  promptPhase
 	// HasControlKey is set by a key of the current line whose effect only the shell knows.
 	HasControlKey bool
@@ -44,10 +65,10 @@ func (l *lineState) observeKey(key byte) {
 	switch {
 	case key == '\x03':
 		l.HasControlKey = false
-		if l.Phase == phaseEditing {
-			l.Phase = phaseRunning
+		if l.Phase == outputOfEditor {
+			l.Phase = outputOfProgram
 		}
-	case shell.IsControlKey(rune(key)) && strings.IndexByte("\r\n\b\x7f", key) < 0:
+	case IsControlKey(rune(key)) && strings.IndexByte("\r\n\b\x7f", key) < 0:
 		l.HasControlKey = true
 	}
 }
@@ -55,47 +76,47 @@ func (l *lineState) observeKey(key byte) {
 // observeSubmit marks input if its line will be read from the echo.
 func (l *lineState) observeSubmit(input *protocol.Message) {
 	switch {
-	case l.Phase != phaseEditing:
+	case l.Phase != outputOfEditor:
 		l.QueuedCount++
 	case l.QueuedCount > 0 || !l.HasControlKey:
 		l.QueuedCount = 1 // A command has read the earlier lines, unless the client has not waited for the prompt.
 	default:
-		l.Phase, l.Guess = phaseConfirming, input.Command
+		l.Phase, l.Guess = outputOfGuess, input.Command
 		protocol.MarkGuessedCommand(input)
 	}
 	l.HasControlKey = false
 }
 
-// observeTerminalOutput is given each output of an interactive shell.
-func (c *serverConn) observeTerminalOutput(channel *channel, output protocol.Message) {
-	stdin, columnCount := &channel.Stdin, int(cmp.Or(uint16(channel.Setup.Terminal.Size.Columns), 80))
-	line, data := &stdin.Line, output.Data
+// ObserveOutput is given each output of an interactive shell.
+func (k *Keyboard) ObserveOutput(output protocol.Message, size Size, host protocol.Host) {
+	columnCount := int(cmp.Or(uint16(size.Columns), 80))
+	line, data := &k.Line, output.Data
 	if history := protocol.GetSavedHistory(output); history != "" {
-		stdin.Editor.LoadHistory(history)
+		k.Editor.LoadHistory(history)
 	}
-	if output.Kind != shell.KindData {
+	if output.Kind != KindData {
 		data = nil
 	}
-	if line.Phase != phaseRunning {
+	if line.Phase != outputOfProgram {
 		var isAccepted bool
 		line.Screen.IsUnknown = line.Screen.IsUnknown || line.Screen.ColumnCount != columnCount
 		if data, isAccepted = line.Screen.AddEcho(data); isAccepted || output.Has(protocol.End) {
 			line.Screen.IsUnknown = line.Screen.IsUnknown || !isAccepted
-			c.finishLine(stdin)
+			k.finishLine(host)
 		}
 	}
-	if line.Phase == phaseRunning {
+	if line.Phase == outputOfProgram {
 		if line.Screen.AddOutput(data, columnCount); output.Has(protocol.End) {
 			line.Screen.EndPrompt()
-			line.Phase = phaseEditing
+			line.Phase = outputOfEditor
 		}
 	}
 }
 
 // finishLine records a guessed line as it is on the screen, or else as it was guessed.
-func (c *serverConn) finishLine(stdin *stdinState) {
-	line := &stdin.Line
-	if line.Phase == phaseConfirming {
+func (k *Keyboard) finishLine(host protocol.Host) {
+	line := &k.Line
+	if line.Phase == outputOfGuess {
 		text, isKnown := line.Screen.GetLine()
 		// readline shows other characters in ways that cannot be reversed.
 		isPrintable := !strings.ContainsFunc(line.Guess, func(key rune) bool { return key > '~' || key < ' ' && key != '\t' })
@@ -105,7 +126,7 @@ func (c *serverConn) finishLine(stdin *stdinState) {
 			command = event.Command{Text: line.Guess, Guess: event.GuessKept}
 		}
 		if command.Text != "" {
-			c.host.Record(command)
+			host.Record(command)
 		}
 	} else {
 		line.QueuedCount = max(line.QueuedCount-1, 0)
