@@ -103,6 +103,7 @@ func (g *target) expectSession(tier, handoff string) (found loggedSession) {
 	defer func() {
 		if g.t.Failed() {
 			g.t.Logf("the sessions are:\n%s", listing)
+			g.logTranscriptEnds(listing)
 		}
 	}()
 	testenv.WaitUntil(g.t, "a session has tier "+tier+" and handoff "+handoff, func() bool {
@@ -118,6 +119,18 @@ func (g *target) expectSession(tier, handoff string) (found loggedSession) {
 		return false
 	})
 	return found
+}
+
+// logTranscriptEnds logs the last events of each of the target's sessions in listing.
+func (g *target) logTranscriptEnds(listing []byte) {
+	const sizeLimit = 1500
+	for line := range bytes.Lines(listing) {
+		var session loggedSession
+		if json.Unmarshal(line, &session) == nil && strings.HasPrefix(session.Target, g.Address.String()+":") {
+			transcript := g.RunCLI(g.t, "sessions", "show", session.ID)
+			g.t.Logf("session %s ends:\n%s", session.ID, transcript[max(len(transcript)-sizeLimit, 0):])
+		}
+	}
 }
 
 // readLoggedInput returns the data of a session's input records.
