@@ -97,6 +97,15 @@ Starving a lab on two cores did not reproduce the failed takeover in eight runs.
 | `TestGuests` | [guest-start](bugs/guest-start.md) | Fixed in the product |
 | `TestInterruptedMigrationLeavesOneOwner` | Only every eighth epoch delayed the adoption. Attempts fail while the successor has the socket of a delayed claim, so their number varies | Every adoption is delayed |
 
+## Rare failures
+
+CI refused a676a77 after two green runs.
+
+| Failure | Cause | Remedy |
+|---|---|---|
+| `TestSlotAttemptsAreShownWithTheirSession` | Two DNS clients got one ephemeral port, and [the resolver's socket](sinkhole.md) stayed listed | Fixed in the product |
+| `TestBackpressureOnAChannelBlocksNoOther/unread_download_on_an_emulator` | A command that arrived after an SFTP download had blocked escalated. The read counted as a write, because the exchange's copy of it has no data | The transcript decides. The test now sends commands after the block |
+
 ## Changed tests
 
 | Test | Change |

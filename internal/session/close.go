@@ -98,13 +98,6 @@ func (cl *closer) observeOrphan(x *exchange, output protocol.Message) {
 	}
 }
 
-// isReadOnly reports whether x and the later exchanges of its channel are known to be.
-func (cl *closer) isReadOnly(x *exchange) bool {
-	return cl.pinCause == "" && cl.scanTranscript(x.inputOffset, cl.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
-		return direction != protocol.Input || message.Channel != x.channel || cl.semantics.IsReadOnly(message)
-	})
-}
-
 func (cl *closer) advanceClose() {
 	switch {
 	case cl.requestedClose != "":

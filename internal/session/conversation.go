@@ -213,3 +213,10 @@ func (cv *conversation) owesOutput(l *leg) bool {
 func (cv *conversation) isResponsive(l *leg) bool {
 	return !cv.exchanges.hasGiveaway(l) && (!cv.owesOutput(l) || cv.now < l.getStallTime(cheapStallTimeout))
 }
+
+// isReadOnly reports whether x and the later exchanges of its channel are known to be.
+func (cv *conversation) isReadOnly(x *exchange) bool {
+	return cv.pinCause == "" && cv.scanTranscript(x.inputOffset, cv.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
+		return direction != protocol.Input || message.Channel != x.channel || cv.semantics.IsReadOnly(message)
+	})
+}

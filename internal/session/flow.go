@@ -85,7 +85,7 @@ func (dl *deliverer) isAheadOfReplay(l *leg, channelNumber uint32) bool {
 func (dp *dispatcher) racesWithBlockedProgram(input protocol.Message) bool {
 	return slices.ContainsFunc(dp.primary.flow.creditRequests, func(number uint32) bool {
 		x := dp.exchanges.findOldestExchange(number)
-		return number != input.Channel && x != nil && dp.effects.HasBacklog(number) && (!dp.semantics.IsReadOnly(x.pacedInput) || !dp.semantics.IsReadOnly(input))
+		return number != input.Channel && x != nil && dp.effects.HasBacklog(number) && (!dp.semantics.IsReadOnly(input) || !dp.isReadOnly(x))
 	})
 }
 

@@ -145,6 +145,10 @@ def check_unread_download(client: paramiko.SSHClient) -> None:
         request = struct.pack(">BII", paramiko.sftp.CMD_READ, 1, len(file.handle)) + file.handle + struct.pack(">QI", 0, len(content))
         sftp.sock.settimeout(60)
         sftp.sock.sendall((struct.pack(">I", len(request)) + request) * request_count)
+        while len(sftp.sock.in_buffer) < sftp.sock.in_window_size // 2:
+            run_command(client, "true")
+        for _ in range(30):  # The download blocks meanwhile.
+            run_command(client, "true")
         expect_output(start_command(client, "echo other"), b"other\n")
         replies = sftp.sock.makefile("rb")
         for _ in range(request_count):
