@@ -112,13 +112,13 @@ func newCaptureRetireCommand() *cobra.Command {
 			return err
 		}
 		machines := make(map[string]bool)
-		for _, other := range deployment.Captures {
+		for _, other := range deployment.SelectCell(retiring.Cell).Captures {
 			if other.Name != retiring.Name {
 				machines[other.Machine] = true
 			}
 		}
 		if len(machines) < replica.CopyCount {
-			return fmt.Errorf("retiring %q would leave capture nodes on %d machine, expected at least %d", retiring.Name, len(machines), replica.CopyCount)
+			return fmt.Errorf("retiring %q would leave capture nodes on %d machine, expected at least %d in the cell %q", retiring.Name, len(machines), replica.CopyCount, retiring.Cell)
 		}
 		credentials, err := loadUserCredentials(deployment)
 		if err != nil {

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/cluster/monitor"
@@ -18,12 +20,12 @@ import (
 func newDrainCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drain NAME",
-		Short: "Send no new sessions to a proxy, a decoy or an agent's decoys, and let its sessions continue",
+		Short: "Send no new sessions to a cell, a proxy, a decoy or an agent's decoys, and let its sessions continue",
 		Args:  cobra.ExactArgs(1),
 	}
 	flags := addDeploymentFlags(command)
 	undo := command.Flags().Bool("undo", false, "send new sessions to it again")
-	wait := command.Flags().Bool("wait", false, "return when the proxy or agent has no session, visit or unlogged event left")
+	wait := command.Flags().Bool("wait", false, "return when the cell, proxy or agent has no session, visit or unlogged event left")
 	command.MarkFlagsMutuallyExclusive("undo", "wait")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		cluster, err := flags.connectToCluster()
@@ -32,8 +34,11 @@ func newDrainCommand() *cobra.Command {
 		}
 		name := arguments[0]
 		node, _ := cluster.deployment.FindNode(name)
-		if *wait && node.Role != pki.RoleProxy && node.Role != pki.RoleAgent {
-			return fmt.Errorf("--wait needs a proxy or an agent, and %q is neither", name)
+		proxies := slices.DeleteFunc(slices.Clone(cluster.deployment.Proxies), func(proxy config.Proxy) bool {
+			return proxy.Name != name && (proxy.Cell != name || node.Name != "")
+		})
+		if *wait && len(proxies) == 0 && node.Role != pki.RoleAgent {
+			return fmt.Errorf("--wait needs a proxy or an agent, or a cell, and %q is none of them", name)
 		}
 		if err := cluster.applyChange(command, control.Change{Drain: map[string]bool{name: !*undo}}); err != nil || !*wait {
 			return err
@@ -41,7 +46,12 @@ func newDrainCommand() *cobra.Command {
 		if node.Role == pki.RoleAgent {
 			return monitorClient{node: node, credentials: cluster.credentials}.waitForNoLeases(command)
 		}
-		return cluster.waitUntilDrained(command, monitorClient{node: node, credentials: cluster.credentials})
+		for _, proxy := range proxies {
+			if err := cluster.waitUntilDrained(command, monitorClient{node: proxy.Node, credentials: cluster.credentials}); err != nil {
+				return err
+			}
+		}
+		return nil
 	}
 	return command
 }

@@ -11,6 +11,7 @@ import (
 
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/capture/writer"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/cluster/pki"
@@ -36,7 +37,11 @@ type egressLog struct {
 
 func openEgressLog(member *control.Member, process roleProcess) egressLog {
 	output := writer.New(writer.Options{Machine: process.node.Machine, Position: rand.Float64(), KeepsNodes: true, TLS: process.credentials.ClientConfig(pki.RoleCapture)})
-	member.Watch(func(state control.State) { output.SetNodes(state.Deployment.Captures) })
+	var captures []config.Capture
+	member.Watch(func(state control.State) {
+		captures = state.Deployment.SelectAgentCaptures(process.node, captures)
+		output.SetNodes(captures)
+	})
 	output.RegisterMetrics(process.monitor)
 	attempts := process.monitor.NewCounterSet("egress_events_total", "Logged attempts of decoys to reach other hosts.", "action", egress.Blocked, egress.Sinkholed)
 	l := egressLog{writer: output, attempts: attempts, spool: spool.Open(process.node.Directory, output)}

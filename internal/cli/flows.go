@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/dataplane/steer"
 )
@@ -52,7 +53,7 @@ func tabulateFlows(report steer.FlowsReport) [][][]any {
 	flows := [][]any{{"SOURCE", "TARGET", "PROXY"}}
 	for _, proxy := range report.Proxies {
 		share := fmt.Sprintf("%.1f%%", 100*float64(proxy.BucketCount)/flowtable.BucketCount)
-		proxies = append(proxies, []any{proxy.Name, proxy.Weight, share, proxy.FlowCount, explainShare(proxy)})
+		proxies = append(proxies, []any{proxy.Name, proxy.Weight, share, proxy.FlowCount, explainShare(proxy) + explainCell(proxy.Cell, report.Cells)})
 		for _, flow := range proxy.Flows {
 			flows = append(flows, []any{flow.Source, flow.Target, proxy.Name})
 		}
@@ -67,6 +68,17 @@ var healthDescriptions = map[flowtable.Health]string{
 	flowtable.Unready: " (cannot accept sessions)",
 	flowtable.Silent:  " (does not answer probes, keeps its flows)",
 	flowtable.Dead:    " (exited or timed out, its flows are reset)",
+}
+
+func explainCell(name string, active []config.CellShare) string {
+	switch {
+	case len(active) == 0:
+		return ""
+	case slices.ContainsFunc(active, func(cell config.CellShare) bool { return cell.Name == name }):
+		return ", in " + name
+	default:
+		return ", in the drained cell " + name
+	}
 }
 
 func explainShare(proxy steer.ProxyReport) string {

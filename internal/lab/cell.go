@@ -23,17 +23,17 @@ func (o Options) applyCellDefaults() Options {
 	for _, count := range []*int{&o.ProxyCount, &o.CaptureCount, &o.AgentCount} {
 		*count = cmp.Or(*count, frontCountPerCell*o.CellCount)
 	}
-	o.FullCount = cmp.Or(o.FullCount, o.countSharedAgents())
+	o.FullCount = cmp.Or(o.FullCount, max(o.CellCount, config.VisitAgentCount))
 	return o
 }
 
 // countSharedAgents returns the number of agents beside those of AgentCount. They have the
-// full machines, so that the loss of a cell takes none from the others.
+// full machines and own the visits, so that the loss of a cell takes neither.
 func (o Options) countSharedAgents() int {
 	if o.CellCount == 1 || len(o.Hosts) > 1 {
 		return 0
 	}
-	return o.CellCount
+	return min(max(o.FullCount, config.VisitAgentCount), config.VisitAgentCount*o.CellCount)
 }
 
 // listCellHosts returns the indexes of the hosts whose nodes of role are in cells.

@@ -36,7 +36,7 @@ func LearnDecoy(ctx context.Context, deployment *config.Deployment, decoyName st
 	}
 	decoys := pool.New(pool.Options{TLS: credentials.ClientConfig(pki.RoleAgent), GracePeriod: deployment.Sessions.LeaseGracePeriod})
 	defer decoys.Close()
-	decoys.SetAgents([]config.Agent{agent}, 0, 1)
+	decoys.SetAgents([]config.Agent{agent}, pool.Position{})
 	if len(options.Protocols) == 0 {
 		options.Protocols = slices.DeleteFunc(deployment.ListProtocols(), func(name string) bool { return !host.ServesProtocol(member, name) })
 	}

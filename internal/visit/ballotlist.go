@@ -104,7 +104,7 @@ func receiveBallots(owner *call) (map[Key]listedBallot, error) {
 // owners have all later records, so an owner's list from after the removal shows which
 // visits can do without it.
 type ballotLists struct {
-	start sync.Once
+	startedNames sync.Map
 	// byOwner maps an owner's name to its map[Key]listedRecord.
 	byOwner sync.Map
 	// extension is the time.Duration by which return_ttl has been raised. Any list may predate that.
@@ -142,18 +142,20 @@ func (m *Member) scheduleExpiryUpdatesLocked(group ownerGroup) {
 	}
 }
 
-// startBallotLists has no effect unless an owner of former has been removed.
+// startBallotLists concerns only the groups of former from which an owner has been removed.
 func (c *Client) startBallotLists(former *inventory) {
-	names := slices.Concat(former.Agents, former.ListWitnesses())
-	remaining := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !c.IsInInventory(name) })
-	if len(remaining) == len(names) {
-		return
+	var remaining []string
+	for _, group := range former.ListGroups() {
+		names := group.ListNames()
+		if kept := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !c.IsInInventory(name) }); len(kept) < len(names) {
+			remaining = append(remaining, kept...)
+		}
 	}
-	former.lists.start.Do(func() {
-		for _, name := range remaining {
+	for _, name := range remaining {
+		if _, isStarted := former.lists.startedNames.LoadOrStore(name, nil); !isStarted {
 			go c.refreshBallotList(former.lists, name, ballotListInterval)
 		}
-	})
+	}
 }
 
 // refreshBallotList repeats itself while lists is in use, because another proxy may learn of the removal later.

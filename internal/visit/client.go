@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/protocol"
 )
 
@@ -51,12 +52,17 @@ type FormerOwners struct {
 
 type inventory struct {
 	Owners
+	homes flowtable.Homes
 	// startTime is when SetOwners learned that the inventory was replaced.
 	startTime time.Time
 	// expiryTime is zero for the current inventory.
 	expiryTime time.Time
 	// lists is nil for the current inventory.
 	lists *ballotLists
+}
+
+func newInventory(owners Owners) *inventory {
+	return &inventory{Owners: owners, homes: flowtable.NewHomes(owners.Cells)}
 }
 
 // candidate is an owner in the rendezvous order of one visit.
@@ -90,7 +96,8 @@ func (c *Client) SetOwners(next Owners, retention time.Duration, former ...Forme
 	for index, listed := range inventories {
 		listed.lists.extension.Add(int64(increase))
 		lifetime := max(listed.expiryTime.Sub(listed.startTime), retention)
-		inventories[index] = &inventory{Owners: listed.Owners, startTime: listed.startTime, expiryTime: listed.startTime.Add(lifetime), lists: listed.lists}
+		inventories[index] = new(*listed)
+		inventories[index].expiryTime = listed.startTime.Add(lifetime)
 		if inventories[index].expiryTime.After(expiryTime) {
 			inventories[index].expiryTime = expiryTime
 		}
@@ -107,15 +114,17 @@ func (c *Client) SetOwners(next Owners, retention time.Duration, former ...Forme
 	for _, owners := range append(replaced, previous) {
 		if !owners.IsEqual(next) {
 			inventories = slices.DeleteFunc(inventories, func(listed *inventory) bool { return listed.IsEqual(owners) })
-			inventories = append(inventories, &inventory{Owners: owners, startTime: time.Now(), expiryTime: expiryTime, lists: &ballotLists{}})
+			added := newInventory(owners)
+			added.startTime, added.expiryTime, added.lists = time.Now(), expiryTime, &ballotLists{}
+			inventories = append(inventories, added)
 		}
 	}
-	c.inventories.Store(new(append(inventories, &inventory{Owners: next})))
+	c.inventories.Store(new(append(inventories, newInventory(next))))
 	for _, listed := range inventories {
 		c.startBallotLists(listed)
 	}
 	c.updateMembers()
-	if !previous.IsEqual(next) || len(replaced) > 0 || !c.isRepairer.Load() {
+	if !previous.IsEqual(next) || len(replaced) > 0 || !c.isRepairer.Load() || len(next.Groups) > 0 {
 		c.repairDue.notify()
 	}
 }
@@ -133,13 +142,17 @@ func (i *inventory) isExpired() bool { return !i.expiryTime.IsZero() && time.Now
 func (i *inventory) rankOwners(key Key) []candidate {
 	prefix := append(key.Target.AppendTo(append(key.Source.AppendTo(make([]byte, 0, 256)), 0)), key.Protocol...)
 	ranked := make([]candidate, 0, config.VisitAgentCount+2)
-	for _, name := range i.Agents {
+	group := i.Owners
+	if !i.homes.IsEmpty() {
+		group = i.Groups[i.homes.GetCell(flowtable.FindShard(key.Source, key.Target)).GroupIndex]
+	}
+	for _, name := range group.Agents {
 		next := candidate{name: name, weight: xxhash.Sum64(append(prefix, name...))}
 		index, _ := slices.BinarySearchFunc(ranked, next, compareCandidates)
 		ranked = slices.Insert(ranked, index, next)
 		ranked = ranked[:min(len(ranked), config.VisitAgentCount)]
 	}
-	witnesses := i.ListWitnesses()
+	witnesses := group.ListWitnesses()
 	for index, name := range witnesses {
 		ranked = append(ranked, candidate{name: name, weight: math.MaxUint64 - uint64(len(witnesses)-index)})
 	}

@@ -96,15 +96,19 @@ func (c *modelCluster) sleepUpTo(limit time.Duration) {
 	time.Sleep(time.Duration(c.drawInt(int(limit))))
 }
 
-func (c *modelCluster) setInventory(next Owners) {
+func (c *modelCluster) addOwners(next Owners) {
 	c.update(func() {
 		c.inventory = next
-		for _, name := range slices.Concat(next.Agents, next.ListWitnesses()) {
+		for _, name := range next.ListNames() {
 			if c.owners[name] == nil {
 				c.owners[name] = c.attachDisk(NewDirectory(returnTTL))
 			}
 		}
 	})
+}
+
+func (c *modelCluster) setInventory(next Owners) {
+	c.addOwners(next)
 	for _, proxy := range c.proxies {
 		proxy.SetOwners(next, returnTTL)
 		c.sleepUpTo(20 * time.Millisecond)

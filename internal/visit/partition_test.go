@@ -336,7 +336,7 @@ func TestVisitSurvivesAFailedOwnerBesideAnErasedOrRemovedOne(t *testing.T) {
 			first, second := c.getOwner(0), c.getOwner(1)
 			c.publishSlot(0)
 			c.replaceAgent(first, NewDirectory(returnTTL))
-			c.repairRecords(t.Context())
+			c.repairRecords(t.Context(), c.listInventories())
 			if isRemoved {
 				c.removeAgent(t, first)
 				time.Sleep(time.Second)

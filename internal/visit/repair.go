@@ -38,24 +38,27 @@ type latestEntry struct {
 }
 
 // listOwnerNames omits the nodes that the operator has removed.
-func (c *Client) listOwnerNames() (names []string) {
-	for _, listed := range c.listInventories() {
-		names = slices.Concat(names, listed.Agents, listed.ListWitnesses())
+func (c *Client) listOwnerNames(inventories []*inventory) (names []string) {
+	for _, listed := range inventories {
+		names = append(names, listed.ListNames()...)
 	}
 	slices.Sort(names)
 	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return !c.IsInInventory(name) })
 }
 
+// listInventories omits the empty one with which the client starts.
 func (c *Client) listInventories() []*inventory {
-	return slices.DeleteFunc(slices.Clone(*c.inventories.Load()), (*inventory).isExpired)
+	return slices.DeleteFunc(slices.Clone(*c.inventories.Load()), func(listed *inventory) bool {
+		return listed.isExpired() || !listed.expiryTime.IsZero() && listed.IsEqual(Owners{})
+	})
 }
 
 // repairRecords returns the blobs that lack a copy. isComplete is false if an owner has failed after its first answer.
-func (c *Client) repairRecords(ctx context.Context) (copies []blobCopy, isComplete bool) {
-	r := &repairRound{client: c, inventories: c.listInventories(), owners: map[string]*repairedOwner{}}
+func (c *Client) repairRecords(ctx context.Context, inventories []*inventory) (copies []blobCopy, isComplete bool) {
+	r := &repairRound{client: c, inventories: inventories, owners: map[string]*repairedOwner{}}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, name := range c.listOwnerNames() {
+	for _, name := range c.listOwnerNames(inventories) {
 		r.owners[name] = &repairedOwner{}
 	}
 	r.startCalls(ctx)

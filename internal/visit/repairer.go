@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// repairerCount is the number of proxies that repair.
-	repairerCount = 3
 	// repairDelay lets one round serve several events. Each further repairer waits repairStagger longer.
 	repairDelay, repairStagger = 20 * time.Millisecond, 2 * time.Second
 	// absenceTimeout is how long an owner is unreachable before its blobs are copied elsewhere.
@@ -42,14 +40,16 @@ type repairer struct {
 	due     signal
 	// watchers has the function that ends the watch of each owner.
 	watchers map[string]context.CancelFunc
+	// expiryTimer fires when the expiry of a former inventory may change the duty.
+	expiryTimer <-chan time.Time
 	// plan has the copies that copyBlobs has not taken yet.
 	plan    atomic.Pointer[[]blobCopy]
 	planned signal
 }
 
-// RunRepairs restores the records and blobs of all owners until ctx ends. An owner that has started
-// counts toward a majority only after that. getRank returns the proxy's index in the inventory.
-func (c *Client) RunRepairs(ctx context.Context, getRank func() int) {
+// RunRepairs restores the records and blobs of owners until ctx ends. An owner that has started counts toward
+// a majority only after that. getProxyIndex returns the proxy's index in an order in which the cells take turns.
+func (c *Client) RunRepairs(ctx context.Context, getProxyIndex func() int) {
 	r := &repairer{client: c, due: c.repairDue, watchers: map[string]context.CancelFunc{}, planned: make(signal, 1)}
 	defer r.workers.Wait()
 	r.workers.Go(func() { r.copyBlobs(ctx) })
@@ -62,23 +62,21 @@ func (c *Client) RunRepairs(ctx context.Context, getRank func() int) {
 		case <-r.due:
 			followUpDelays = []time.Duration{5 * time.Second, leaveTimeout}
 		case <-retryTimer:
+		case <-r.expiryTimer:
 		case <-ctx.Done():
 		}
-		rank := getRank()
-		if c.isRepairer.Store(rank >= 0 && rank < repairerCount); !c.isRepairer.Load() {
-			r.setWatchers(ctx, nil)
+		duty, found := r.updateDuty(ctx, getProxyIndex())
+		if !found || !sleep.For(ctx, repairDelay+time.Duration(duty.rank)*repairStagger) {
 			continue
-		}
-		r.setWatchers(ctx, c.listOwnerNames())
-		if !sleep.For(ctx, repairDelay+time.Duration(rank)*repairStagger) {
-			return
 		}
 		select {
 		case <-r.due:
-			r.setWatchers(ctx, c.listOwnerNames())
 		default:
 		}
-		copies, isComplete := c.repairRecords(ctx)
+		if duty, found = r.updateDuty(ctx, getProxyIndex()); !found {
+			continue
+		}
+		copies, isComplete := c.repairRecords(ctx, duty.inventories)
 		r.plan.Store(&copies)
 		r.planned.notify()
 		if retryTimer = nil; !isComplete {
@@ -87,6 +85,18 @@ func (c *Client) RunRepairs(ctx context.Context, getRank func() int) {
 			retryTimer, followUpDelays = time.After(followUpDelays[0]), followUpDelays[1:]
 		}
 	}
+}
+
+func (r *repairer) updateDuty(ctx context.Context, proxyIndex int) (duty repairDuty, found bool) {
+	duty, found = r.client.findRepairDuty(proxyIndex)
+	r.client.isRepairer.Store(found)
+	r.setWatchers(ctx, r.client.listOwnerNames(duty.inventories))
+	r.expiryTimer = nil
+	if inventories := r.client.listInventories(); len(inventories) > 1 && len(inventories[len(inventories)-1].Groups) > 1 {
+		first := slices.MinFunc(inventories[:len(inventories)-1], func(a, b *inventory) int { return a.expiryTime.Compare(b.expiryTime) })
+		r.expiryTimer = time.After(time.Until(first.expiryTime) + time.Millisecond)
+	}
+	return duty, found
 }
 
 func (r *repairer) setWatchers(ctx context.Context, ownerNames []string) {

@@ -50,7 +50,7 @@ func newTestCluster(agentCount int) *testCluster {
 	c := &testCluster{directories: map[string]*Directory{}, conns: map[string][]protocol.Conn{}}
 	c.Client = NewClient(c.dialAgent)
 	c.growInventory(agentCount)
-	c.repairRecords(context.Background())
+	c.repairRecords(context.Background(), c.listInventories())
 	c.requestCount.Store(0)
 	clear(c.conns)
 	return c
@@ -226,7 +226,7 @@ func TestIdleVisitSurvivesChangesOfItsOwners(t *testing.T) {
 					c.replaceAgent(firstOwner, NewDirectory(returnTTL))
 				}
 				c.pausedAgent = ""
-				c.repairRecords(t.Context())
+				c.repairRecords(t.Context(), c.listInventories())
 				c.replaceAgent(secondOwner, nil)
 				time.Sleep(returnTTL - time.Minute)
 				c.expectSlot(t, 0, testSlot)

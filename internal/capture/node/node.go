@@ -54,9 +54,8 @@ type Node struct {
 	auditor              auditor
 	revocations          peerRevocations
 	arbiter              *arbiter.Server
-	// ring holds those of allNodes that are in the node's cell.
-	ring     atomic.Pointer[replica.Ring]
-	allNodes atomic.Pointer[[]config.Capture]
+	// ring has the nodes of the cell, which share its batches. allNodes share the archive.
+	ring, allNodes atomic.Pointer[replica.Ring]
 	// storage is nil before SetStorage, and adopted before the first adoption.
 	storage             atomic.Pointer[storageSettings]
 	adopted             atomic.Pointer[assignment]
@@ -129,12 +128,12 @@ func (n *Node) SetNodes(nodes []config.Capture) {
 		n.limits.Store(&self)
 		n.store.SetSlowdownFreeBytes(int64(self.SlowdownFreeMiB) << 20)
 	}
-	n.allNodes.Store(&nodes)
-	ring := replica.NewRing(slices.DeleteFunc(slices.Clone(nodes), func(other config.Capture) bool { return other.Cell != n.limits.Load().Cell }))
+	all := replica.NewRing(nodes)
+	n.ring.Store(new(slices.DeleteFunc(slices.Clone(all), func(listed config.Node) bool { return listed.Cell != n.limits.Load().Cell })))
 	isRemoved := func(previous config.Node) bool {
-		return !slices.ContainsFunc(ring, func(listed config.Node) bool { return listed.Name == previous.Name })
+		return !slices.ContainsFunc(all, func(listed config.Node) bool { return listed.Name == previous.Name })
 	}
-	if previous := n.ring.Swap(&ring); previous != nil && slices.ContainsFunc(*previous, isRemoved) {
+	if previous := n.allNodes.Swap(&all); previous != nil && slices.ContainsFunc(*previous, isRemoved) {
 		n.removalCount.Add(1)
 		n.auditor.requestAudit()
 	}
@@ -193,6 +192,10 @@ func (n *Node) getStatus() transport.Status {
 }
 
 func (n *Node) listPeers() []config.Node { return n.ring.Load().ListPeers(n.options.Self.Name) }
+
+func (n *Node) listArchivePeers() []config.Node {
+	return n.allNodes.Load().ListPeers(n.options.Self.Name)
+}
 
 func sendWakeup(requests chan<- struct{}) {
 	select {

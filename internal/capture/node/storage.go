@@ -110,7 +110,7 @@ func (n *Node) warnAboutSpace(ctx context.Context) {
 func (n *Node) hasAdoptedArchive() bool {
 	settings, adopted := n.storage.Load(), n.adopted.Load()
 	return settings == nil || settings.policy.Archive == nil ||
-		adopted.coversSettings(settings) && slices.Equal(adopted.peers, n.listPeers())
+		adopted.coversSettings(settings) && slices.Equal(adopted.peers, n.listArchivePeers())
 }
 
 // awaitAdoption returns an error if a scan may omit archived segments that no other node serves.
@@ -142,7 +142,7 @@ func (n *Node) adoptArchivePeriodically(ctx context.Context) {
 		if settings == nil || settings.policy.Archive == nil || n.hasAdoptedArchive() {
 			continue
 		}
-		current := &assignment{archive: settings.archive, retention: settings.policy.Retention, removalCount: n.removalCount.Load(), peers: n.listPeers()}
+		current := &assignment{archive: settings.archive, retention: settings.policy.Retention, removalCount: n.removalCount.Load(), peers: n.listArchivePeers()}
 		err := n.store.AdoptArchived(ctx, settings.policy, func(directory string) bool {
 			return selectOwner(directory, append(slices.Clone(current.peers), n.options.Self.Node)) == n.options.Self.Name
 		})

@@ -13,7 +13,7 @@ const (
 	// SharedCell is the Cell of an agent that is in no cell, and whose decoys serve all.
 	SharedCell = "shared"
 	// MaxCellCount leaves each cell enough shards for an even load.
-	MaxCellCount = 128
+	MaxCellCount = 64
 )
 
 // ListCells returns the sorted names of the cells.
@@ -25,11 +25,69 @@ func (d *Deployment) ListCells() (names []string) {
 	return slices.Compact(names)
 }
 
+// CellShare is a cell that gets new sessions.
+type CellShare struct {
+	Name string `json:"name"`
+	// Weight is the sum of its proxies' weights.
+	Weight int `json:"weight"`
+	// GroupIndex selects the owners of its visits. It is set only in VisitOwners.
+	GroupIndex int `json:"group_index,omitempty"`
+}
+
+// listAllCellShares has the order of the proxies, so that appending a cell changes no index.
+func (d *Deployment) listAllCellShares() (cells []CellShare) {
+	for _, proxy := range d.Proxies {
+		index := slices.IndexFunc(cells, func(cell CellShare) bool { return cell.Name == proxy.Cell })
+		if index < 0 {
+			index, cells = len(cells), append(cells, CellShare{Name: proxy.Cell})
+		}
+		cells[index].Weight += proxy.Weight
+	}
+	return cells
+}
+
+// ListCellShares omits the drained cells, and returns nil if the deployment has one cell.
+func (d *Deployment) ListCellShares() []CellShare {
+	if cells := d.listAllCellShares(); len(cells) > 1 {
+		return slices.DeleteFunc(cells, d.isDrained)
+	}
+	return nil
+}
+
+func (d *Deployment) isDrained(cell CellShare) bool {
+	return slices.Contains(d.DrainedCells, cell.Name)
+}
+
+// FindCell returns the Cell of self in d, or its own if d lacks the node.
+func (d *Deployment) FindCell(self Node) string {
+	if listed, found := d.FindNode(self.Name); found {
+		return listed.Cell
+	}
+	return self.Cell
+}
+
 // SelectCell returns a copy of d with only the proxies, capture nodes and agents of the named cell.
 func (d *Deployment) SelectCell(name string) *Deployment {
 	cell := *d
 	cell.Proxies, cell.Captures, cell.Agents = selectEntries(d.Proxies, name), selectEntries(d.Captures, name), selectEntries(d.Agents, name)
 	return &cell
+}
+
+// SelectAgentCaptures returns the capture nodes to which an agent writes, after it has written to previous.
+// It follows those, since other nodes would report the batches that it has written as lost.
+func (d *Deployment) SelectAgentCaptures(agent Node, previous []Capture) []Capture {
+	for _, earlier := range previous {
+		if kept, err := Find(d.Captures, earlier.Name); err == nil {
+			return selectEntries(d.Captures, kept.Cell)
+		}
+	}
+	cellName := d.FindCell(agent)
+	if cellName == SharedCell {
+		cells := d.listAllCellShares()
+		index := slices.IndexFunc(selectEntries(d.Agents, SharedCell), func(shared Agent) bool { return shared.Name == agent.Name })
+		cellName = cells[max(index, 0)%len(cells)].Name
+	}
+	return selectEntries(d.Captures, cellName)
 }
 
 func selectEntries[T any, P section[T]](entries []T, cellName string) []T {
@@ -71,6 +129,9 @@ func (d *Deployment) validateCells(v validator) {
 		}
 	}
 	for _, name := range names {
+		if _, isNode := d.FindNode(name); isNode && len(names) > 1 {
+			v.selectPath("proxies").reportf("cell %q has the name of a node", name)
+		}
 		cell := d.SelectCell(name)
 		cell.validateCaptureMachines(v.selectPath("captures"), name)
 		if len(cell.Agents) == 0 {

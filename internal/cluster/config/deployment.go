@@ -55,6 +55,8 @@ type Deployment struct {
 	Captures    []Capture    `yaml:"captures"`
 	Agents      []Agent      `yaml:"agents"`
 
+	// DrainedCells names the cells that get no new sessions. It comes from the controllers.
+	DrainedCells []string `yaml:"-"`
 	// Path is the file from whose directory relative paths were resolved.
 	Path string `yaml:"-"`
 	// Source is the text that was parsed. Controllers distribute it.

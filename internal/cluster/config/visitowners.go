@@ -17,11 +17,42 @@ type VisitOwners struct {
 	Witness string `json:"witness,omitempty"`
 	// SpareWitnesses is empty, or has a fourth and a fifth owner, so that any two can fail.
 	SpareWitnesses []string `json:"spare_witnesses,omitempty"`
+	// Groups replaces the fields above in a deployment with several cells. No node is in two.
+	Groups []VisitOwners `json:"groups,omitempty"`
+	// Cells is set with Groups.
+	Cells []CellShare `json:"cells,omitempty"`
+}
+
+// ListGroups returns the sets of nodes that share visits.
+func (o VisitOwners) ListGroups() []VisitOwners {
+	if len(o.Groups) == 0 {
+		return []VisitOwners{o}
+	}
+	return o.Groups
+}
+
+// ListUsedGroups omits the groups whose cells are all drained.
+func (o VisitOwners) ListUsedGroups() (used []VisitOwners) {
+	for index, group := range o.ListGroups() {
+		if len(o.Groups) == 0 || slices.ContainsFunc(o.Cells, func(cell CellShare) bool { return cell.GroupIndex == index }) {
+			used = append(used, group)
+		}
+	}
+	return used
+}
+
+// ListNames returns the agents and witnesses of all groups.
+func (o VisitOwners) ListNames() (names []string) {
+	for _, group := range o.ListGroups() {
+		names = append(append(names, group.Agents...), group.ListWitnesses()...)
+	}
+	return names
 }
 
 // IsEqual reports whether both name the same nodes in the same order.
 func (o VisitOwners) IsEqual(other VisitOwners) bool {
-	return slices.Equal(o.Agents, other.Agents) && o.Witness == other.Witness && slices.Equal(o.SpareWitnesses, other.SpareWitnesses)
+	return slices.Equal(o.Agents, other.Agents) && o.Witness == other.Witness && slices.Equal(o.SpareWitnesses, other.SpareWitnesses) &&
+		slices.EqualFunc(o.Groups, other.Groups, VisitOwners.IsEqual) && slices.Equal(o.Cells, other.Cells)
 }
 
 // ListWitnesses returns the owners other than agents.
@@ -32,15 +63,41 @@ func (o VisitOwners) ListWitnesses() []string {
 	return append([]string{o.Witness}, o.SpareWitnesses...)
 }
 
-// ListVisitOwners chooses witnesses such that the fewest owners share a machine.
+// ListVisitOwners gives each cell one group. That consists of shared agents if
+// there are enough, so that the visits outlive the cell, and otherwise of the cell's own nodes.
 func (d *Deployment) ListVisitOwners() (owners VisitOwners) {
-	for _, agent := range d.Agents {
-		owners.Agents = append(owners.Agents, agent.Name)
+	cells := d.listAllCellShares()
+	sharedNames := listNames(listNodes(d.SelectCell(SharedCell).Agents))
+	sharedGroupCount := min(len(cells), len(sharedNames)/VisitAgentCount)
+	switch {
+	case len(cells) <= 1 && sharedGroupCount == 0:
+		return d.selectOwnerGroup()
+	case len(cells) == 1:
+		return VisitOwners{Agents: sharedNames}
 	}
-	if len(owners.Agents) != 2 || len(d.Switches) == 0 {
+	for index := range sharedGroupCount {
+		owners.Groups = append(owners.Groups, VisitOwners{Agents: sharedNames[index*len(sharedNames)/sharedGroupCount : (index+1)*len(sharedNames)/sharedGroupCount]})
+	}
+	for index, share := range cells {
+		if sharedGroupCount == 0 {
+			cell := d.SelectCell(share.Name)
+			cell.Switches, cell.Controllers = nil, nil
+			owners.Groups = append(owners.Groups, cell.selectOwnerGroup())
+		}
+		if share.GroupIndex = index % len(owners.Groups); !d.isDrained(share) {
+			owners.Cells = append(owners.Cells, share)
+		}
+	}
+	return owners
+}
+
+// selectOwnerGroup chooses witnesses such that the fewest owners share a machine.
+func (d *Deployment) selectOwnerGroup() VisitOwners {
+	owners := VisitOwners{Agents: listNames(listNodes(d.Agents))}
+	frontNodes := slices.Concat(listNodes(d.Switches), listNodes(d.Proxies))
+	if len(owners.Agents) != 2 || len(frontNodes) == 0 {
 		return owners
 	}
-	frontNodes := slices.Concat(listNodes(d.Switches), listNodes(d.Proxies))
 	witnesses := d.addWitnesses(nil, slices.Concat(frontNodes, listNodes(d.Controllers)), 1)
 	if len(witnesses) == 0 {
 		witnesses = frontNodes[:1:1]
@@ -58,7 +115,7 @@ func (d *Deployment) ListVisitOwners() (owners VisitOwners) {
 
 // IsWitness reports whether the named node is an owner of visits, but no agent.
 func (d *Deployment) IsWitness(name string) bool {
-	return slices.Contains(d.ListVisitOwners().ListWitnesses(), name)
+	return slices.ContainsFunc(d.ListVisitOwners().ListGroups(), func(group VisitOwners) bool { return slices.Contains(group.ListWitnesses(), name) })
 }
 
 // addWitnesses extends witnesses to at most three, with up to machineLimit owners on a

@@ -20,7 +20,7 @@ type Change struct {
 	Files []byte `json:"files,omitempty"`
 	// UnusedOwners names the agents that Inventory removes and that have no record of a visit.
 	UnusedOwners []string `json:"unused_owners,omitempty"`
-	// Drain maps names of proxies, agents and decoys to their new drained state.
+	// Drain maps names of cells, proxies, agents and decoys to their new drained state.
 	Drain map[string]bool `json:"drain,omitempty"`
 	// Revocations is merged with those of the settings.
 	Revocations pki.Revocations `json:"revocations,omitempty"`
@@ -56,10 +56,14 @@ func (c Change) BuildSettings(current Settings, previous *config.Deployment, now
 		validateCellChange(previous, deployment), current.validateOwnerChange(previous, deployment, c.UnusedOwners, now)); err != nil {
 		return Settings{}, err
 	}
-	next.FormerOwners = current.extendFormerOwners(previous, deployment, now)
 	next.Lineage, next.ChangeTimes = current.Lineage.addChange(c, deployment), current.ChangeTimes.addChange(c, deployment, now)
-	err = next.setDrains(current, c.Drain, deployment)
-	return next, err
+	if err := next.setDrains(current, c.Drain, deployment); err != nil {
+		return Settings{}, err
+	}
+	marked := *deployment
+	marked.DrainedCells = next.listDrainedCells(deployment)
+	next.FormerOwners = current.extendFormerOwners(previous, &marked, now)
+	return next, nil
 }
 
 // validateControllerChange keeps a mistaken inventory from removing the etcd

@@ -19,7 +19,20 @@ func listDecoyNames(agent config.Agent) (names []string) {
 	return names
 }
 
-func listDrainableNames(deployment *config.Deployment) (names []string) {
+// listDrainableCells returns nil for a deployment with one cell, which may have the name of a node.
+func listDrainableCells(deployment *config.Deployment) []string {
+	if names := deployment.ListCells(); len(names) > 1 {
+		return names
+	}
+	return nil
+}
+
+func (s Settings) listDrainedCells(deployment *config.Deployment) []string {
+	return slices.DeleteFunc(listDrainableCells(deployment), func(name string) bool { return !slices.Contains(s.Drained, name) })
+}
+
+func listDrainableNames(deployment *config.Deployment) []string {
+	names := listDrainableCells(deployment)
 	for _, proxy := range deployment.Proxies {
 		names = append(names, proxy.Name)
 	}
@@ -41,7 +54,7 @@ func (s *Settings) setDrains(previous Settings, changes map[string]bool, deploym
 	names, requests := listDrainableNames(deployment), previous.listDrainRequests()
 	for name := range changes {
 		if !slices.Contains(names, name) {
-			return fmt.Errorf("the inventory has no proxy or decoy, and no agent, with the name %q", name)
+			return fmt.Errorf("the inventory has no proxy or decoy, and no agent or one of several cells, with the name %q", name)
 		}
 	}
 	isUndone := func(name string) bool {
@@ -52,7 +65,8 @@ func (s *Settings) setDrains(previous Settings, changes map[string]bool, deploym
 		requests = regroupRequests(requests, agent, isUndone)
 	}
 	isActive := func(name string) bool { return !changes[name] && (isUndone(name) || !slices.Contains(requests, name)) }
-	if !slices.ContainsFunc(deployment.Proxies, func(proxy config.Proxy) bool { return isActive(proxy.Name) }) {
+	hasActiveCell := func(proxy config.Proxy) bool { return !slices.Contains(names, proxy.Cell) || isActive(proxy.Cell) }
+	if !slices.ContainsFunc(deployment.Proxies, func(proxy config.Proxy) bool { return isActive(proxy.Name) && hasActiveCell(proxy) }) {
 		return errNoActiveProxy
 	}
 	requested := slices.Sorted(slices.Values(slices.DeleteFunc(names, isActive)))

@@ -45,8 +45,12 @@ func (s Settings) validateOwnerChange(previous, next *config.Deployment, unusedN
 		roles := deployment.ListCertificateRoles()
 		return func(name string) bool { return roles[name] != "" }
 	}
-	for _, owners := range append(s.ListFormerOwners(now.Add(formerOwnersMargin)), FormerOwners{VisitOwners: previous.ListVisitOwners()}) {
-		removed := slices.DeleteFunc(slices.Concat(owners.Agents, owners.ListWitnesses()), isListedIn(next))
+	groups := previous.ListVisitOwners().ListUsedGroups()
+	for _, former := range s.ListFormerOwners(now.Add(formerOwnersMargin)) {
+		groups = append(groups, former.ListUsedGroups()...)
+	}
+	for _, owners := range groups {
+		removed := slices.DeleteFunc(owners.ListNames(), isListedIn(next))
 		removed = slices.DeleteFunc(removed, func(name string) bool { return slices.Contains(unusedNames, name) })
 		limit := (min(len(owners.Agents), config.VisitAgentCount) + len(owners.ListWitnesses())) / 2
 		if len(removed) > limit && slices.ContainsFunc(removed, isListedIn(previous)) {

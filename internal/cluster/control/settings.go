@@ -27,7 +27,7 @@ type Settings struct {
 	// Files holds the inventory's persona and field files as a gzipped JSON array.
 	// If it is nil, nodes read their own copies.
 	Files []byte `json:"files,omitempty"`
-	// Drained holds the sorted names of the drained proxies and decoys.
+	// Drained holds the sorted names of the drained cells, proxies and decoys.
 	Drained []string `json:"drained,omitempty"`
 	// DrainRequests holds the names that operators have drained, if those include an
 	// agent. Drained has that agent's decoys instead.
@@ -112,6 +112,7 @@ func (s Settings) readInventory() ([]byte, error) {
 }
 
 func (s Settings) markDrained(deployment *config.Deployment) {
+	deployment.DrainedCells = s.listDrainedCells(deployment)
 	for decoy := range deployment.AllDecoys() {
 		decoy.Drained = decoy.Drained || slices.Contains(s.Drained, decoy.Name)
 	}

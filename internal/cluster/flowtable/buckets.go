@@ -1,13 +1,6 @@
 package flowtable
 
-import (
-	"encoding/binary"
-	"math"
-
-	"github.com/cespare/xxhash/v2"
-)
-
-// BucketCount is the number of hash buckets. Their map must fit in one netlink
+// BucketCount is the largest number of hash buckets of a cell. Their map must fit in one netlink
 // attribute of 64 KiB, at 28 bytes an element.
 const BucketCount = 2048
 
@@ -56,9 +49,8 @@ func rankProxy(proxy Proxy, health Health) rank {
 	}
 }
 
-func (t Table) selectCandidates(health map[string]Health) []Proxy {
-	var candidates []Proxy
-	best := rankLastResort
+func (t Table) selectCandidates(health map[string]Health) (candidates []Proxy, best rank) {
+	best = rankLastResort
 	for _, proxy := range t.Proxies {
 		switch current := rankProxy(proxy, health[proxy.Name]); {
 		case current > best:
@@ -67,43 +59,19 @@ func (t Table) selectCandidates(health map[string]Health) []Proxy {
 			candidates = append(candidates, proxy)
 		}
 	}
-	return candidates
+	return candidates, best
 }
 
-// AssignBuckets returns the proxy for the new flows of each bucket, or nil if
-// all proxies are dead. health is keyed by proxy name.
-//
-// It uses weighted rendezvous hashing, so a change of candidates moves few
-// buckets, with a quota that keeps each proxy within one bucket above its share.
-func (t Table) AssignBuckets(health map[string]Health) []Proxy {
-	candidates := t.selectCandidates(health)
-	if len(candidates) == 0 {
-		return nil
-	}
-	totalWeight := 0
+// AssignBuckets returns the proxy for the new flows of each bucket of one cell, or nil if
+// all its proxies are dead. health is keyed by proxy name.
+func (t Table) AssignBuckets(health map[string]Health) (buckets []Proxy) {
+	candidates, _ := t.selectCandidates(health)
+	var targets []target
 	for _, proxy := range candidates {
-		totalWeight += proxy.Weight
+		targets = append(targets, target{name: proxy.Name, weight: proxy.Weight})
 	}
-	assignedCounts := make([]int, len(candidates))
-	buckets := make([]Proxy, BucketCount)
-	for bucket := range buckets {
-		bestIndex, bestScore := 0, math.Inf(-1)
-		for index, proxy := range candidates {
-			if assignedCounts[index]*totalWeight >= BucketCount*proxy.Weight {
-				continue
-			}
-			if score := scoreProxy(proxy, bucket); score > bestScore {
-				bestIndex, bestScore = index, score
-			}
-		}
-		assignedCounts[bestIndex]++
-		buckets[bucket] = candidates[bestIndex]
+	for _, index := range assignEvenly(targets, t.countBuckets()) {
+		buckets = append(buckets, candidates[index])
 	}
 	return buckets
-}
-
-func scoreProxy(proxy Proxy, bucket int) float64 {
-	hash := xxhash.Sum64(binary.BigEndian.AppendUint16([]byte(proxy.Name), uint16(bucket)))
-	uniform := float64(hash>>11+1) / (1 << 53)
-	return math.Log(uniform) / float64(proxy.Weight)
 }

@@ -28,6 +28,8 @@ type Status struct {
 	// LogLatency is the root mean square of the recent times to make an input
 	// durable, or 0 if the proxy has had too few inputs to measure it.
 	LogLatency time.Duration
+	// HomesDigest is that of the Homes by which all its flows belong to its cell, or else 0.
+	HomesDigest uint32
 }
 
 // IsAnswering reports whether the proxy's process replies to probes.
@@ -52,6 +54,7 @@ type proxyState struct {
 	health Health
 	// hintedHealth is what the other switches are assumed to know.
 	hintedHealth Health
+	hintedDigest uint32
 	// awaitsReply is set from a probe until the next status, and isHinted from a hint.
 	awaitsReply, isHinted bool
 	// isProbeDue is set from a hint until the next tick.
@@ -102,7 +105,8 @@ func (d *Detector) Tick(proxies []Proxy, switchIndex, switchCount int, steering 
 			actions.Echoes = append(actions.Echoes, proxy)
 		}
 		isMonitored := isMonitor(index, len(proxies), switchIndex, switchCount)
-		if (isMonitored || !state.isHinted) && (state.isLost || state.health != state.hintedHealth || state.awaitsReply && state.silence == hintTimeout) {
+		hasChanged := state.health != state.hintedHealth || state.status.HomesDigest != state.hintedDigest
+		if (isMonitored || !state.isHinted) && (state.isLost || hasChanged || state.awaitsReply && state.silence == hintTimeout) {
 			actions.Hints = append(actions.Hints, proxy)
 		}
 		if state.awaitsReply && state.silence >= hintTimeout {
@@ -120,6 +124,7 @@ func (d *Detector) Tick(proxies []Proxy, switchIndex, switchCount int, steering 
 			actions.Probes = append(actions.Probes, proxy)
 			state.awaitsReply = state.health != Dead
 		}
+		state.hintedDigest = state.status.HomesDigest
 		state.hintedHealth, state.isLost, state.hasExited, state.isProbeDue = state.health, false, false, false
 	}
 	d.hasContact = false

@@ -20,19 +20,27 @@ const (
 )
 
 // ComputeShares returns the share of each proxy that is much busier or slower than
-// the others. health and statuses are keyed by proxy name.
+// the others in its cell. health and statuses are keyed by proxy name.
 //
 // The latency reveals what a machine's own counters miss, such as a hypervisor or
 // a network that is busy with other tenants.
 func (t Table) ComputeShares(health map[string]Health, statuses map[string]Status) map[string]int {
-	candidates, totalLoad := t.selectCandidates(health), 0
+	shares := map[string]int{}
+	for _, cell := range t.splitCells() {
+		candidates, _ := cell.selectCandidates(health)
+		addShares(shares, candidates, statuses)
+	}
+	return shares
+}
+
+func addShares(shares map[string]int, candidates []Proxy, statuses map[string]Status) {
+	totalLoad := 0
 	var latencies []time.Duration
 	for _, proxy := range candidates {
 		totalLoad += int(statuses[proxy.Name].LoadPercent)
 		latencies = append(latencies, statuses[proxy.Name].LogLatency)
 	}
 	slices.Sort(latencies)
-	shares := map[string]int{}
 	for _, proxy := range candidates {
 		status := statuses[proxy.Name]
 		loadLimit := max(totalLoad/len(candidates)+loadTolerancePercent, busyPercent)
@@ -45,7 +53,6 @@ func (t Table) ComputeShares(health map[string]Health, statuses map[string]Statu
 			shares[proxy.Name] = max(share, minShare)
 		}
 	}
-	return shares
 }
 
 // ApplyShares returns t with its weights scaled by a result of ComputeShares.
@@ -61,5 +68,9 @@ func (t Table) ApplyShares(shares map[string]int) Table {
 // away. That takes enough others to tell an outlier from noise.
 func (t Table) IsOverloaded(name string, shares map[string]int) bool {
 	const minProxyCount = 4
-	return len(t.Proxies) >= minProxyCount && cmp.Or(shares[name], fullShare) <= fullShare/4
+	if cmp.Or(shares[name], fullShare) > fullShare/4 {
+		return false
+	}
+	index := slices.IndexFunc(t.Proxies, func(proxy Proxy) bool { return proxy.Name == name })
+	return index >= 0 && len(t.SelectCell(t.Proxies[index].Cell).Proxies) >= minProxyCount
 }

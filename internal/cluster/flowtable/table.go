@@ -35,6 +35,8 @@ type Table struct {
 	Version  Version          `json:"version"`
 	Services []config.Service `json:"services"`
 	Proxies  []Proxy          `json:"proxies"`
+	// Cells is the result of config.Deployment.ListCellShares.
+	Cells []config.CellShare `json:"cells,omitempty"`
 }
 
 // Proxy is one destination of flows.
@@ -42,6 +44,7 @@ type Proxy struct {
 	Name    string         `json:"name"`
 	Address netip.AddrPort `json:"address"`
 	Weight  int            `json:"weight"`
+	Cell    string         `json:"cell,omitempty"`
 	// Drained proxies keep their flows and get no new ones.
 	Drained bool `json:"drained"`
 	// Registered is true while the proxy holds a lease with the controllers.
@@ -51,12 +54,13 @@ type Proxy struct {
 // Compile returns the table for deployment, with a zero version. drained and
 // registered hold node names.
 func Compile(deployment *config.Deployment, drained, registered []string) Table {
-	table := Table{Services: deployment.Services}
+	table := Table{Services: deployment.Services, Cells: deployment.ListCellShares()}
 	for _, proxy := range deployment.Proxies {
 		table.Proxies = append(table.Proxies, Proxy{
 			Name:       proxy.Name,
 			Address:    proxy.Address,
 			Weight:     proxy.Weight,
+			Cell:       proxy.Cell,
 			Drained:    slices.Contains(drained, proxy.Name),
 			Registered: slices.Contains(registered, proxy.Name),
 		})

@@ -45,6 +45,8 @@ type Endpoint struct {
 	// contactTime is when a switch last confirmed that it receives probe replies.
 	contactTime  atomic.Pointer[time.Time]
 	isOverloaded atomic.Bool
+	// foreignFlowTime is when a probe last had flagForeignFlows.
+	foreignFlowTime atomic.Pointer[time.Time]
 
 	mutex  sync.Mutex
 	tunnel *tunnel // nil after Close

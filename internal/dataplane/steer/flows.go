@@ -32,6 +32,8 @@ type FlowsReport struct {
 	Version  flowtable.Version `json:"version"`
 	Services []config.Service  `json:"services"`
 	Proxies  []ProxyReport     `json:"proxies"`
+	// Cells is as in flowtable.Table.
+	Cells []config.CellShare `json:"cells,omitempty"`
 }
 
 // ProxyReport describes what a switch sends to one proxy.
@@ -63,14 +65,8 @@ func (s *flowSwitch) getFlows(_ context.Context, _ string, request FlowsRequest)
 	if err != nil {
 		return FlowsReport{}, fmt.Errorf("%w: read the conntrack table: %w", rpc.ErrUnavailable, err)
 	}
-	bucketCounts, buckets := map[string]int{}, installed.loadBuckets
-	if buckets == nil {
-		buckets = installed.buckets
-	}
-	for _, proxy := range buckets {
-		bucketCounts[proxy.Name]++
-	}
-	report := FlowsReport{Switch: s.node.Name, Version: installed.table.Version, Services: installed.table.Services}
+	bucketCounts := installed.assignment.CountBuckets()
+	report := FlowsReport{Switch: s.node.Name, Version: installed.table.Version, Services: installed.table.Services, Cells: installed.table.Cells}
 	for _, proxy := range installed.table.Proxies {
 		flows := flowsByMark[getPeer(proxy).getMark()]
 		entry := ProxyReport{Proxy: proxy, Health: installed.health[proxy.Name], BucketCount: bucketCounts[proxy.Name], FlowCount: len(flows)}

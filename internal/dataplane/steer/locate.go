@@ -21,7 +21,7 @@ import (
 // An upstream router can move a flow to another switch at any time: when a switch
 // fails, or when an IPv6 client changes its flow label after a timeout. A switch that
 // has rebooted knows no flow either. The flow's bucket need not name its proxy, so the
-// switch holds the packet and asks them all.
+// switch holds the packet and asks all that may have it.
 const (
 	locateQueueNumber = 0x5c02
 	// Past these limits on packets, a flow goes to the proxy of its bucket.
@@ -68,7 +68,7 @@ func (s *flowSwitch) serveQueue(ctx context.Context, number uint16, decide func(
 					round = append(round, <-packets)
 				}
 				decide(ctx, round)
-				sleep.For(ctx, time.Duration(len(s.getState().Table.Proxies))*locateCallInterval)
+				sleep.For(ctx, time.Duration(max(s.locateCallCount.Swap(0), 1))*locateCallInterval)
 			}
 		}
 	}()
@@ -90,12 +90,12 @@ func listHeldFlows(packets []heldPacket) []Flow {
 }
 
 func (s *flowSwitch) locatePackets(ctx context.Context, packets []heldPacket) {
-	marks, scope := s.findOwnerMarks(ctx, listHeldFlows(packets))
+	marks, scopes := s.findOwnerMarks(ctx, listHeldFlows(packets))
 	for _, held := range packets {
 		switch mark, isOwned := marks[held.flow]; {
 		case isOwned:
 			held.verdict.Repeat(mark)
-		case scope == searchedAll:
+		case scopes[held.flow] == searchedAll:
 			held.verdict.Repeat(unownedMark)
 		default: // Its proxy may be the one that did not answer.
 			held.verdict.Drop()
@@ -113,32 +113,60 @@ const (
 	searchedAll
 )
 
-func (s *flowSwitch) findOwnerMarks(ctx context.Context, flows []Flow) (marks map[Flow]uint32, scope searchScope) {
+// groupFlowsByCell returns, for each cell, those of flows that it may have: at their home, where the switch
+// sends them now, in foreignCells, and where a standby may be about to claim them.
+func (i *installation) groupFlowsByCell(flows []Flow, foreignCells []string) map[string][]Flow {
+	grouped := map[string][]Flow{}
+	for _, flow := range flows {
+		if i.homes.IsEmpty() || len(i.assignment.Cells) == 0 {
+			break
+		}
+		shard := flow.findShard()
+		for _, name := range slices.Compact([]string{i.homes.GetCell(shard).Name, i.assignment.FindCell(shard).Name}) {
+			grouped[name] = append(grouped[name], flow)
+		}
+	}
+	for _, proxy := range i.table.Proxies {
+		if i.homes.IsEmpty() || len(i.assignment.Cells) == 0 || slices.Contains(foreignCells, proxy.Cell) || slices.Contains(i.fencedProxies, getPeer(proxy)) {
+			grouped[proxy.Cell] = flows
+		}
+	}
+	return grouped
+}
+
+func (s *flowSwitch) findOwnerMarks(ctx context.Context, flows []Flow) (marks map[Flow]uint32, scopes map[Flow]searchScope) {
 	installed := s.installed.Load()
 	if installed == nil {
-		return nil, searchedSome
+		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	epochs := map[Flow]uint32{}
-	marks, scope = map[Flow]uint32{}, searchedAll
-	if len(installed.fencedProxies) > 0 { // A standby may be about to claim one of their flows.
-		scope = searchedResponsive
+	marks, scopes = map[Flow]uint32{}, map[Flow]searchScope{}
+	for _, flow := range flows {
+		if scopes[flow] = searchedAll; len(installed.fencedProxies) > 0 { // A standby may be about to claim one of their flows.
+			scopes[flow] = searchedResponsive
+		}
 	}
+	flowsByCell := installed.groupFlowsByCell(flows, *s.foreignCells.Load())
 	for _, proxy := range installed.table.Proxies {
-		if installed.health[proxy.Name] == flowtable.Dead {
+		requested := flowsByCell[proxy.Cell]
+		if installed.health[proxy.Name] == flowtable.Dead || len(requested) == 0 {
 			continue
 		}
+		s.locateCallCount.Add(1)
 		calls.Go(func() {
-			claims, err := LocateFlows.Call(ctx, s.client, proxy.Address.String(), flows)
+			claims, err := LocateFlows.Call(ctx, s.client, proxy.Address.String(), requested)
 			mutex.Lock()
 			defer mutex.Unlock()
-			if err != nil && installed.health[proxy.Name].IsAnswering() {
-				scope = searchedSome
-			} else if err != nil {
-				scope = min(scope, searchedResponsive)
+			for _, flow := range requested {
+				if err != nil && installed.health[proxy.Name].IsAnswering() {
+					scopes[flow] = searchedSome
+				} else if err != nil {
+					scopes[flow] = min(scopes[flow], searchedResponsive)
+				}
 			}
 			for _, claim := range claims {
 				if claim.Epoch >= epochs[claim.Flow] {
@@ -148,5 +176,5 @@ func (s *flowSwitch) findOwnerMarks(ctx context.Context, flows []Flow) (marks ma
 		})
 	}
 	calls.Wait()
-	return marks, scope
+	return marks, scopes
 }

@@ -29,6 +29,8 @@ const (
 	// flagAnswered means that the switch receives the replies.
 	flagAnswered = 1 << iota
 	flagOverloaded
+	// flagForeignFlows means that some cell may have flows whose home is another.
+	flagForeignFlows
 )
 
 func listenInTunnel(network, address string) (net.PacketConn, error) {
@@ -60,6 +62,9 @@ func (e *Endpoint) ServeProbes(ctx context.Context, getStatus func() flowtable.S
 		if probe[1]&flagAnswered != 0 {
 			e.contactTime.Store(new(time.Now()))
 		}
+		if probe[1]&flagForeignFlows != 0 {
+			e.foreignFlowTime.Store(new(time.Now()))
+		}
 		reply, _ := binary.Append([]byte{probeVersion}, binary.BigEndian, getStatus()) // The type has a fixed size.
 		_, _ = e.probeSocket.WriteToUDPAddrPort(reply, sender)                         // The switch notices a loss.
 	}
@@ -67,6 +72,12 @@ func (e *Endpoint) ServeProbes(ctx context.Context, getStatus func() flowtable.S
 
 // IsOverloaded reports whether the latest probe asked the proxy to give sessions away.
 func (e *Endpoint) IsOverloaded() bool { return e.isOverloaded.Load() }
+
+// AreFlowsAtHome reports whether no switch has recently known of a flow outside its home cell.
+func (e *Endpoint) AreFlowsAtHome() bool {
+	foreignFlowTime := e.foreignFlowTime.Load()
+	return foreignFlowTime == nil || time.Since(*foreignFlowTime) > contactTimeout
+}
 
 // CheckContact returns an error unless packets cross the tunnel in both directions.
 func (e *Endpoint) CheckContact() error {

@@ -80,7 +80,8 @@ func (p *prober) handleReply(proxyName string, reply []byte) {
 		return
 	}
 	var status flowtable.Status
-	if _, err := binary.Decode(reply[1:], binary.BigEndian, &status); err == nil {
+	// An earlier release sends no HomesDigest.
+	if _, err := binary.Decode(append(reply[1:], 0, 0, 0, 0), binary.BigEndian, &status); err == nil {
 		p.detector.HandleStatus(proxyName, status)
 	}
 }
@@ -102,11 +103,13 @@ type observation struct {
 	health                  map[string]flowtable.Health
 	statuses                map[string]flowtable.Status
 	suspects, losses, exits []flowtable.Proxy
+	// foreignCells names those that may have flows whose home is another.
+	foreignCells []string
 }
 
 // runTick advances the detector and sends its packets. It ignores the errors of
 // sends, which the detector sees as silence.
-func (p *prober) runTick(state control.State, shares map[string]int) observation {
+func (p *prober) runTick(state control.State, shares map[string]int, homes flowtable.Homes) observation {
 	switches := state.Deployment.Switches
 	ownIndex := slices.IndexFunc(switches, func(other config.Switch) bool { return other.Name == p.node.Name })
 	p.mutex.Lock()
@@ -118,10 +121,19 @@ func (p *prober) runTick(state control.State, shares map[string]int) observation
 	health, statuses := p.detector.GetHealth()
 	p.mutex.Unlock()
 
+	var foreignCells []string
+	for _, proxy := range state.Table.Proxies {
+		if !homes.IsEmpty() && health[proxy.Name] != flowtable.Dead && statuses[proxy.Name].HomesDigest != homes.GetDigest() && !slices.Contains(foreignCells, proxy.Cell) {
+			foreignCells = append(foreignCells, proxy.Cell)
+		}
+	}
 	for _, proxy := range actions.Probes {
 		probe := []byte{probeVersion, 0}
+		if len(foreignCells) > 0 {
+			probe[1] |= flagForeignFlows
+		}
 		if health[proxy.Name].IsAnswering() {
-			probe[1] = flagAnswered
+			probe[1] |= flagAnswered
 		}
 		if state.Table.IsOverloaded(proxy.Name, shares) {
 			probe[1] |= flagOverloaded
@@ -139,7 +151,7 @@ func (p *prober) runTick(state control.State, shares map[string]int) observation
 			}
 		}
 	}
-	return observation{health: health, statuses: statuses, suspects: actions.Suspects, losses: actions.Losses, exits: actions.Exits}
+	return observation{health: health, statuses: statuses, suspects: actions.Suspects, losses: actions.Losses, exits: actions.Exits, foreignCells: foreignCells}
 }
 
 func sendToProxy(socket net.PacketConn, proxy flowtable.Proxy, packet []byte, address net.Addr) {

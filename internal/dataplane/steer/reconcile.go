@@ -103,13 +103,13 @@ func (s *flowSwitch) repairFlows(ctx context.Context, flows []Flow, previousCoun
 	if len(flows) == 0 {
 		return nil
 	}
-	marks, scope := s.findOwnerMarks(ctx, flows)
-	canReset := scope == searchedAll && len(s.installed.Load().buckets) > 0 && s.routeErr.Get() == nil
+	marks, scopes := s.findOwnerMarks(ctx, flows)
+	canReset := len(s.installed.Load().assignment.Cells) > 0 && s.routeErr.Get() == nil
 	roundCounts := map[Flow]int{}
 	var challenged []Flow
 	for _, flow := range flows {
 		mark, isOwned := marks[flow]
-		if roundCounts[flow] = previousCounts[flow]; !isOwned && !canReset {
+		if roundCounts[flow] = previousCounts[flow]; !isOwned && (!canReset || scopes[flow] != searchedAll) {
 			continue
 		}
 		roundCounts[flow]++

@@ -87,7 +87,7 @@ func (s *flowSwitch) reportLoss(ctx context.Context, lost flowtable.Proxy, loss 
 	isRecorded := false
 	for ; ctx.Err() == nil && s.getHealth(lost) != ""; sleep.For(ctx, reportInterval) {
 		if s.getHealth(lost) == flowtable.Dead {
-			isRecorded = isRecorded || s.recordLoss(ctx, Loss{Proxy: loss.Proxy, Time: loss.Time, HasExited: loss.HasExited})
+			isRecorded = isRecorded || s.recordLoss(ctx, lost.Cell, Loss{Proxy: loss.Proxy, Time: loss.Time, HasExited: loss.HasExited})
 			continue
 		}
 		if !isRecorded { // A session continues if neither the log nor its client has seen it end.
@@ -104,10 +104,10 @@ func subtractFlows(flows, removed []Flow) []Flow {
 	return slices.DeleteFunc(slices.Clone(flows), func(flow Flow) bool { return isRemoved[flow] })
 }
 
-// offerFlows asks all other proxies, since any can be a standby. It returns the flows that have another owner afterwards.
+// offerFlows asks all other proxies of the cell, since any can be a standby. It returns the flows that have another owner afterwards.
 func (s *flowSwitch) offerFlows(ctx context.Context, lost flowtable.Proxy, loss Loss) (taken []Flow) {
 	var calls sync.WaitGroup
-	for _, proxy := range s.installed.Load().table.Proxies {
+	for _, proxy := range s.installed.Load().table.SelectCell(lost.Cell).Proxies {
 		if proxy.Name != lost.Name && s.getHealth(proxy) != flowtable.Dead {
 			calls.Go(func() {
 				if err := s.callStandby(ctx, proxy, Loss{Proxy: loss.Proxy, HasExited: loss.HasExited}); err != nil {
@@ -154,9 +154,14 @@ func (s *flowSwitch) getHealth(proxy flowtable.Proxy) flowtable.Health {
 	return s.installed.Load().health[proxy.Name]
 }
 
-func (s *flowSwitch) recordLoss(ctx context.Context, loss Loss) (isRecorded bool) {
-	buckets := s.installed.Load().buckets
-	return len(buckets) > 0 && callProxy(ctx, s.client, RecordLoss, buckets[rand.IntN(len(buckets))], loss) == nil
+// recordLoss prefers the log of the lost proxy's cell.
+func (s *flowSwitch) recordLoss(ctx context.Context, cellName string, loss Loss) (isRecorded bool) {
+	cells := s.installed.Load().assignment.Cells
+	if len(cells) == 0 {
+		return false
+	}
+	buckets := cells[max(slices.IndexFunc(cells, func(cell flowtable.CellBuckets) bool { return cell.Name == cellName }), 0)].Buckets
+	return callProxy(ctx, s.client, RecordLoss, buckets[rand.IntN(len(buckets))], loss) == nil
 }
 
 func callProxy[Request any](ctx context.Context, client *rpc.Client, method rpc.Method[Request, struct{}], proxy flowtable.Proxy, request Request) error {
@@ -204,12 +209,12 @@ func (s *flowSwitch) allowResets(flows []Flow) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	installed := s.installed.Load()
-	if len(installed.buckets) == 0 {
+	if len(installed.assignment.Cells) == 0 {
 		return
 	}
 	var keys [][]byte
 	for _, flow := range flows {
-		keys = append(keys, buildOwnerKey(getPeer(installed.buckets[computeBucket(installed.table.Services, flow)]).getMark(), flow))
+		keys = append(keys, buildOwnerKey(getPeer(findAssignedProxy(installed.assignment, installed.table.Services, flow)).getMark(), flow))
 	}
 	for group := range slices.Chunk(keys, keysPerTransaction) {
 		if err := s.tunnel.table.SwapKeys(buildFormerOwners(), nil, group); err != nil {

@@ -27,14 +27,14 @@ func (s *flowSwitch) checkResets(ctx context.Context, packets []heldPacket) {
 	for index, held := range packets { // They are replies.
 		packets[index].flow = Flow{Source: held.flow.Target, Target: held.flow.Source}
 	}
-	marks, scope := s.findOwnerMarks(ctx, listHeldFlows(packets))
+	marks, scopes := s.findOwnerMarks(ctx, listHeldFlows(packets))
 	for flow, mark := range marks {
 		if err := s.correctOwner(flow, mark); err != nil {
 			slog.Warn("a former owner may reset a flow", "error", err)
 		}
 	}
 	for _, held := range packets {
-		if scope == searchedSome { // A silent proxy must not hold up the resets of a lost one.
+		if scopes[held.flow] == searchedSome { // A silent proxy must not hold up the resets of a lost one.
 			held.verdict.Drop()
 		} else {
 			held.verdict.Accept()

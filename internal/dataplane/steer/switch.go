@@ -42,6 +42,10 @@ type flowSwitch struct {
 	getState          func() control.State
 	installed         atomic.Pointer[installation]
 	ruleErr, routeErr KernelError
+	// foreignCells is that of the latest observation.
+	foreignCells atomic.Pointer[[]string]
+	// locateCallCount counts the calls of LocateFlows for which no round has paused yet.
+	locateCallCount atomic.Int64
 	// reconcileRequests has room for one request.
 	reconcileRequests chan struct{}
 	// routeMutex guards all of tunnel but its table.
@@ -49,9 +53,12 @@ type flowSwitch struct {
 	hold       packetHold
 
 	// mutex guards the tunnel's table, the flows' marks and the fields below.
-	mutex            sync.Mutex
-	shares           map[string]int
-	shareTime        time.Time
+	mutex     sync.Mutex
+	shares    map[string]int
+	shareTime time.Time
+	// homes belongs to the table with homesCells.
+	homes            flowtable.Homes
+	homesCells       []config.CellShare
 	hasOtherSwitches bool
 	// fencedProxies are lost, and their flows wait for a takeover.
 	fencedProxies []flowtable.Proxy
@@ -61,11 +68,12 @@ type flowSwitch struct {
 
 // installation is the input from which the kernel's rules were built.
 type installation struct {
-	table                flowtable.Table
-	health               map[string]flowtable.Health
-	shares               map[string]int
-	fencedProxies        []peer
-	buckets, loadBuckets []flowtable.Proxy
+	table         flowtable.Table
+	health        map[string]flowtable.Health
+	shares        map[string]int
+	fencedProxies []peer
+	homes         flowtable.Homes
+	assignment    flowtable.Assignment
 }
 
 // RunSwitch runs the switch node until ctx ends. getState returns the current
@@ -162,7 +170,8 @@ func (s *flowSwitch) runTick(ctx context.Context) error {
 	state, wasInstalled := s.getState(), s.installed.Load() != nil
 	s.hasOtherSwitches = len(state.Deployment.Switches) > 1
 	routeErr := s.reconcileRoutes(state.Table)
-	observed := s.prober.runTick(state, s.shares)
+	observed := s.prober.runTick(state, s.shares, s.getHomes(state.Table))
+	s.foreignCells.Store(&observed.foreignCells)
 	if time.Since(s.shareTime) >= shareInterval {
 		s.shares, s.shareTime = state.Table.ComputeShares(observed.health, observed.statuses), time.Now()
 	}
@@ -180,6 +189,13 @@ func (s *flowSwitch) runTick(ctx context.Context) error {
 		go s.handleLoss(ctx, lost, slices.Contains(observed.exits, lost))
 	}
 	return nil
+}
+
+func (s *flowSwitch) getHomes(table flowtable.Table) flowtable.Homes {
+	if s.homes.GetDigest() == 0 || !slices.Equal(s.homesCells, table.Cells) {
+		s.homes, s.homesCells = flowtable.NewHomes(table.Cells), table.Cells
+	}
+	return s.homes
 }
 
 // maintainRoutes runs apart from the probes, since it waits for the kernel's
@@ -227,24 +243,22 @@ func (s *flowSwitch) reconcileRules(table flowtable.Table, health map[string]flo
 		// The rules of an earlier process are better than a guess.
 		return nil
 	}
-	next := &installation{table: table, health: health, shares: shares, fencedProxies: listPeers(s.fencedProxies)}
+	next := &installation{table: table, health: health, shares: shares, fencedProxies: listPeers(s.fencedProxies), homes: s.getHomes(table)}
 	switch {
 	case previous == nil || previous.table.Version != table.Version || !maps.Equal(previous.health, health):
-		next.buckets = table.AssignBuckets(health)
+		next.assignment = table.AssignFlows(next.homes, health)
 		slog.Info("installing the flow table", "version", table.Version, "health", health)
 	case maps.Equal(previous.shares, shares) && slices.Equal(previous.fencedProxies, next.fencedProxies):
 		return nil
 	default:
-		next.buckets = previous.buckets
+		next.assignment = previous.assignment
 	}
-	if len(shares) > 0 {
-		next.loadBuckets = table.ApplyShares(shares).AssignBuckets(health)
-	}
+	next.assignment = table.BalanceLoad(next.assignment, health, shares)
 	isDead := func(proxy flowtable.Proxy) bool {
 		return health[proxy.Name] == flowtable.Dead && !slices.Contains(next.fencedProxies, getPeer(proxy))
 	}
 	rules := switchRules{
-		uplink: s.node.Uplink, services: table.Services, buckets: next.buckets, loadBuckets: next.loadBuckets,
+		uplink: s.node.Uplink, services: table.Services, assignment: next.assignment,
 		fencedProxies: next.fencedProxies, proxies: listPeers(table.Proxies), liveProxies: listPeers(slices.DeleteFunc(slices.Clone(table.Proxies), isDead)),
 		hasOtherSwitches: s.hasOtherSwitches,
 	}

@@ -15,9 +15,6 @@ import (
 	"decoysplice/internal/dataplane/routing"
 )
 
-// hashSeed is equal on all switches. Zero would make the kernel draw its own.
-const hashSeed = 0xdec05b1c
-
 // switchRules is everything that determines a switch's kernel rules.
 type switchRules struct {
 	uplink   string
@@ -26,12 +23,8 @@ type switchRules struct {
 	// liveProxies keep their established flows.
 	liveProxies []peer
 	// fencedProxies can send nothing to attackers.
-	fencedProxies []peer
-	// buckets is equal on all switches, so it also finds the proxy of a database
-	// session that is to be canceled.
-	buckets []flowtable.Proxy
-	// loadBuckets takes the other new flows. It is nil while the load is even.
-	loadBuckets      []flowtable.Proxy
+	fencedProxies    []peer
+	assignment       flowtable.Assignment
 	hasOtherSwitches bool
 }
 
@@ -91,19 +84,6 @@ func maskRegister(register, mask, addedBits uint32) nftrule.Clause {
 
 func encodeNumber(number uint32) []byte { return binary.NativeEndian.AppendUint32(nil, number) }
 
-// addAssignmentChain adds a chain that pins a flow to the proxy of the bucket in
-// the packet's mark.
-func addAssignmentChain(table *nftrule.Table, name string, buckets []flowtable.Proxy) nftrule.Chain {
-	marks := make([]nftables.SetElement, len(buckets))
-	for bucket, proxy := range buckets {
-		marks[bucket] = nftables.SetElement{Key: encodeNumber(uint32(bucket)), Val: getPeer(proxy).encodeMark()}
-	}
-	assign := table.AddChain(nftables.Chain{Name: name})
-	assign.AddRule(loadPacketMark, table.MapValue(nftables.TypeMark, nftables.TypeMark, marks), storeFlowMark, loadFlowMark, storePacketMark, nftrule.Accept)
-	assign.AddRule(nftrule.Drop)
-	return assign
-}
-
 // compareSourceRoute compares the interface of the route to the packet's source
 // with the uplink.
 func (r switchRules) compareSourceRoute(operator expr.CmpOp) nftrule.Clause {
@@ -115,7 +95,7 @@ func (r switchRules) compareSourceRoute(operator expr.CmpOp) nftrule.Clause {
 
 func (r switchRules) addSteeringRules(table *nftrule.Table, steer nftrule.Chain) {
 	heldProxies := table.AddSet(buildHeldProxies())
-	if len(r.buckets) == 0 {
+	if len(r.assignment.Cells) == 0 {
 		// No proxy is left to reset the open flows.
 		steer.AddRule(matchSYN(false), nftrule.MatchState(expr.CtStateBitESTABLISHED), nftrule.MatchAnyBit(loadFlowMark, []byte{0xff, 0xff, 0xff, 0xff}), sendReset)
 		return
@@ -140,23 +120,7 @@ func (r switchRules) addSteeringRules(table *nftrule.Table, steer nftrule.Chain)
 	table.AddChain(nftables.Chain{Name: "assignment", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: priority}).
 		AddRule(nftrule.MatchMeta(expr.MetaKeyMARK, 0), nftrule.MatchInput(r.uplink), nftrule.GoTo(unassigned))
 
-	assign := addAssignmentChain(table, "assign", r.buckets)
-	hashFlow := table.AddChain(nftables.Chain{Name: "hash_flow"})
-	hashAddresses := table.AddChain(nftables.Chain{Name: "hash_addresses"})
-	for _, family := range []nftrule.Family{nftrule.IPv4, nftrule.IPv6} {
-		addresses := []expr.Payload{
-			{Base: expr.PayloadBaseNetworkHeader, Offset: family.SourceOffset, Len: family.AddressLength},
-			{Base: expr.PayloadBaseNetworkHeader, Offset: family.DestinationOffset, Len: family.AddressLength},
-		}
-		ports := expr.Payload{Base: expr.PayloadBaseTransportHeader, Len: 4}
-		hashAddresses.AddRule(nftrule.MatchFamily(family), hashToBucket(addresses), storePacketMark, nftrule.GoTo(assign))
-		hashFlow.AddRule(nftrule.MatchFamily(family), hashToBucket(append(addresses, ports)), storePacketMark)
-	}
-	if r.loadBuckets != nil {
-		hashFlow.AddRule(matchSYN(true), nftrule.GoTo(addAssignmentChain(table, "assign_by_load", r.loadBuckets)))
-	}
-	hashFlow.AddRule(nftrule.GoTo(assign))
-
+	hashFlow, hashAddresses := addAssignmentChains(table, r.assignment)
 	for _, service := range r.services {
 		matchService := append(nftrule.MatchDestinationRange(service.Addresses.First, service.Addresses.Last), matchTCP...)
 		for port, protocol := range service.Ports {
@@ -167,21 +131,6 @@ func (r switchRules) addSteeringRules(table *nftrule.Table, steer nftrule.Chain)
 		steer.AddRule(matchService, nftrule.GoTo(locate))
 		unassigned.AddRule(matchService, nftrule.GoTo(hashFlow))
 	}
-}
-
-// hashToBucket loads the bucket index of fields, whose lengths are multiples of 4.
-func hashToBucket(fields []expr.Payload) nftrule.Clause {
-	var clause nftrule.Clause
-	var length uint32
-	for _, field := range fields {
-		field.DestRegister = unix.NFT_REG32_00 + length/4
-		length += field.Len
-		clause = append(clause, &field)
-	}
-	return append(clause, &expr.Hash{
-		Type: expr.HashTypeJenkins, Seed: hashSeed, Modulus: flowtable.BucketCount,
-		SourceRegister: nftrule.Register, Length: length, DestRegister: nftrule.Register,
-	})
 }
 
 // addForwardingRules is the second layer of containment. A packet may leave

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -150,6 +151,25 @@ func (s *snapshot) checkRunningNodes(inventory []byte) error {
 			}
 		case node.Role == pki.RoleCapture && node.Machine != previous.Machine && node.Machine != report.Machine:
 			return fmt.Errorf("the machine of %s is %q, but it has not started with that label: %s", node.Name, node.Machine, advice)
+		}
+	}
+	return s.checkRemovedCells(next)
+}
+
+// checkRemovedCells refuses to drop the log of a cell that still runs, since no other node would miss it.
+func (s *snapshot) checkRemovedCells(next *config.Deployment) error {
+	isKept := func(node config.Capture) bool {
+		_, err := config.Find(next.Captures, node.Name)
+		return err == nil
+	}
+	isRunning := func(node config.Capture) bool {
+		_, found := s.members[node.Name]
+		return found
+	}
+	for _, name := range s.deployment.ListCells() {
+		captures := s.deployment.SelectCell(name).Captures
+		if len(captures) < len(s.deployment.Captures) && !slices.ContainsFunc(captures, isKept) && slices.ContainsFunc(captures, isRunning) {
+			return fmt.Errorf("all capture nodes of the cell %q would be removed, with its log: move the cell's nodes to another cell and retire them there, or stop them first to give up that log", name)
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
 	"decoysplice/internal/protocol"
@@ -79,10 +80,18 @@ func (c *connection) RouteCancel(cancel sqlwire.Cancel) (found bool) {
 	}
 }
 
+// listCancelTargets returns the proxies that may have a session of a client that has reached this one.
+func (s *server) listCancelTargets() []config.Proxy {
+	if placed := s.placement.Load(); s.steering.endpoint.AreFlowsAtHome() && s.shards.computeHomesDigest(placed) != 0 {
+		return placed.cell.Proxies
+	}
+	return s.settings.Load().deployment.Proxies
+}
+
 func (s *server) broadcastCancel(ctx context.Context, cancel sqlwire.Cancel) (result cancelResult) {
 	ctx, stop := context.WithTimeout(ctx, cancelCallTimeout)
 	defer stop()
-	proxies, pendingCount := s.settings.Load().deployment.Proxies, 0
+	proxies, pendingCount := s.listCancelTargets(), 0
 	results := make(chan cancelResult, len(proxies))
 	for _, peer := range proxies {
 		if peer.Name == s.node.Name {

@@ -13,6 +13,7 @@ import (
 	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/writer"
+	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/dataplane/rawtcp"
 	"decoysplice/internal/persona"
@@ -78,7 +79,7 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 	c := s.newConnection(ctx, current, socket, protocol.Binding{
 		SessionID: sessionID.String(), Protocol: protocolName, Frontend: frontend, Persona: personaName,
 		Source: source, Target: target, StartTime: time.Now(), Seed: rand.Uint64(), GrantsCredits: true,
-		HasExternalMachines: hasExternalMachines(current.deployment, personaName, protocolName), OmitsPayloads: current.deployment.ReturnTTL == 0,
+		HasExternalMachines: current.hasExternalMachines(personaName, protocolName), OmitsPayloads: current.deployment.ReturnTTL == 0,
 	}, s.capture.OpenStream(sessionID))
 	s.metrics.sessions.Increment(connect.Protocol)
 	c.Record(connect)
@@ -120,7 +121,9 @@ func (c *connection) releaseLog() {
 func (c *connection) trackConnection(ctx context.Context) (untrack func()) {
 	stop := context.AfterFunc(ctx, c.handleStop)
 	c.server.connections.Store(c, nil)
+	removeFlow := c.server.shards.addFlow(flowtable.FindShard(c.binding.Source.Addr(), c.binding.Target.Addr()))
 	return func() {
+		removeFlow()
 		c.trackClosedSocket()
 		c.server.connections.Delete(c)
 		stop()

@@ -1,11 +1,9 @@
 package proxy
 
-import "decoysplice/internal/cluster/config"
-
 // hasExternalMachines returns protocol.Binding.HasExternalMachines.
-func hasExternalMachines(deployment *config.Deployment, personaName, protocolName string) bool {
-	for _, host := range deployment.ListDecoyHosts() {
-		if host.External != nil && host.IsSingleSlot() && host.Decoys[0].Persona == personaName && host.ServesProtocol(host.Decoys[0], protocolName) {
+func (s *settings) hasExternalMachines(personaName, protocolName string) bool {
+	for _, host := range s.wholeExternalHosts {
+		if host.Decoys[0].Persona == personaName && host.ServesProtocol(host.Decoys[0], protocolName) {
 			return true
 		}
 	}

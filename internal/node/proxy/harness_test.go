@@ -145,7 +145,7 @@ func (p *testProxy) startDecoys() {
 	servers.Go(func() { running.Serve(t.Context(), listener, local, security) })
 	p.decoys = pool.New(pool.Options{Machine: "proxy", GracePeriod: time.Minute, TLS: authority.Issue("proxy", pki.RoleProxy).ClientConfig(pki.RoleAgent)})
 	t.Cleanup(p.decoys.Close)
-	p.decoys.SetAgents([]config.Agent{{Node: config.Node{Name: "agent", Machine: "agent", Address: address}, Hosts: []config.DecoyHost{host}}}, 0, 1)
+	p.decoys.SetAgents([]config.Agent{{Node: config.Node{Name: "agent", Machine: "agent", Address: address}, Hosts: []config.DecoyHost{host}}}, pool.Position{})
 	testenv.WaitUntil(t, "the decoys are available", p.decoys.Ready)
 }
 

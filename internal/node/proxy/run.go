@@ -82,8 +82,9 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	if err := dropPrivileges(state.Deployment, node); err != nil {
 		return err
 	}
-	index, count := initial.findProxyIndex(node.Name)
-	s.capture = writer.New(writer.Options{Machine: node.Machine, Position: float64(index) / float64(count), TLS: credentials.ClientConfig(pki.RoleCapture)})
+	placed := findPlacement(state.Deployment, node)
+	s.placement.Store(&placed)
+	s.capture = writer.New(writer.Options{Machine: node.Machine, Position: float64(placed.IndexInCell) / float64(max(placed.CountInCell, 1)), TLS: credentials.ClientConfig(pki.RoleCapture)})
 	defer s.closeCapture()
 	s.decoys = pool.New(pool.Options{
 		Machine: node.Machine, GracePeriod: state.Deployment.Sessions.LeaseGracePeriod, TLS: credentials.ClientConfig(pki.RoleAgent),
@@ -147,10 +148,11 @@ func (s *server) applyState(ctx context.Context, state control.State, endpoint *
 	}
 	s.settings.Store(loaded)
 	s.moves.isDrained.Store(slices.Contains(state.Drained, s.node.Name))
-	s.standbys.Configure(buildStandbySettings(state.Deployment, s.node))
-	s.capture.SetNodes(state.Deployment.Captures)
-	proxyIndex, proxyCount := loaded.findProxyIndex(s.node.Name)
-	s.decoys.SetAgents(state.Deployment.Agents, proxyIndex, proxyCount)
+	placed := findPlacement(state.Deployment, s.node)
+	s.placement.Store(&placed)
+	s.standbys.Configure(buildStandbySettings(placed, s.node))
+	s.capture.SetNodes(placed.cell.Captures)
+	s.decoys.SetAgents(state.Deployment.Agents, placed.Position)
 	s.setVisitOwners(state)
 	go func() {
 		if err := s.identities.Warm(ctx, loaded.deployment.ListKeyedServices(loaded.findPersona), 1); err != nil && ctx.Err() == nil {

@@ -61,6 +61,8 @@ type server struct {
 	startTime   time.Time
 	started     atomic.Bool
 	settings    atomic.Pointer[settings]
+	placement   atomic.Pointer[placement]
+	shards      shardUse
 	// isStopping is set once the listener closes. The sessions may take longer to end.
 	isStopping atomic.Bool
 	// spillBudget counts the spill files of all transcripts.

@@ -9,7 +9,6 @@ import (
 	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
-	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
@@ -29,8 +28,10 @@ type settings struct {
 	profiles          map[string]profile
 	allowsReservation bool
 	externalDecoys    map[string]bool
-	// witnessCandidates has all nodes other than agents, by name.
-	witnessCandidates map[string]config.Node
+	// wholeExternalHosts has the external full machines.
+	wholeExternalHosts []config.DecoyHost
+	// nodes is keyed by name.
+	nodes map[string]config.Node
 	// readOnlyPatterns has the generic protocols with a read_only setting.
 	readOnlyPatterns map[string]*regexp.Regexp
 }
@@ -49,15 +50,18 @@ func loadSettings(state control.State, previous *settings) (*settings, error) {
 	loaded.allowsReservation = allowsReservation(deployment)
 	loaded.externalDecoys = map[string]bool{}
 	for _, host := range deployment.ListDecoyHosts() {
+		if host.External != nil && host.IsSingleSlot() {
+			loaded.wholeExternalHosts = append(loaded.wholeExternalHosts, host)
+		}
 		for _, decoy := range host.Decoys {
-			loaded.externalDecoys[decoy.Name] = host.External != nil
+			if host.External != nil {
+				loaded.externalDecoys[decoy.Name] = true
+			}
 		}
 	}
-	loaded.witnessCandidates = map[string]config.Node{}
+	loaded.nodes = map[string]config.Node{}
 	for _, node := range deployment.ListNodes() {
-		if node.Role != pki.RoleAgent {
-			loaded.witnessCandidates[node.Name] = node
-		}
+		loaded.nodes[node.Name] = node
 	}
 	var err error
 	loaded.readOnlyPatterns = map[string]*regexp.Regexp{}

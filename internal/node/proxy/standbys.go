@@ -80,16 +80,19 @@ func (s *server) dialArbiter(ctx context.Context, captureTLS *tls.Config, name s
 	return transport.DialArbiter(ctx, captureTLS, node.Node)
 }
 
-// buildStandbySettings spreads the proxies' standbys and arbiters evenly. Nodes on the proxy's own machine come
+// buildStandbySettings spreads the standbys and arbiters evenly over the cell. Nodes on the proxy's own machine come
 // last, since they fail with it. Its capture node comes first, so that the proxy can outlive all other machines but a switch's.
-func buildStandbySettings(deployment *config.Deployment, self config.Node) standby.Settings {
+func buildStandbySettings(placed placement, self config.Node) standby.Settings {
+	deployment := placed.cell
 	settings := standby.Settings{
 		DisableTakeover: deployment.Sessions.DisableTakeover,
 		Timeouts:        commit.Timeouts{Release: deployment.Sessions.StandbyTimeout, Takeover: deployment.Sessions.TakeoverTimeout},
 	}
-	ownIndex := max(slices.IndexFunc(deployment.Proxies, func(proxy config.Proxy) bool { return proxy.Name == self.Name }), 0)
 	orderNodes := func(nodes []config.Node) []config.Node {
-		start := ownIndex * len(nodes) / max(len(deployment.Proxies), 1)
+		start := placed.IndexInCell * len(nodes) / max(placed.CountInCell, 1)
+		if len(nodes) > 0 && nodes[0].Role == pki.RoleSwitch {
+			start = placed.Index * len(nodes) / placed.Count
+		}
 		var remote, local []config.Node
 		for _, node := range slices.Concat(nodes[start:], nodes[:start]) {
 			if node.Machine != self.Machine {

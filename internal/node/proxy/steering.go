@@ -83,6 +83,7 @@ func (s *server) getProbeStatus() flowtable.Status {
 		Incarnation: uint64(s.startTime.UnixNano()),
 		IsReady:     s.isReady() && s.steering.kernelErr.Get() == nil,
 		LoadPercent: uint8(failpoint.Override("load-percent", min(max(int(s.steering.cpuPercent.Load()), connectionPercent), math.MaxUint8), s.node.Name)),
+		HomesDigest: s.shards.computeHomesDigest(s.placement.Load()),
 		LogLatency:  failpoint.Override("log-latency", time.Duration(s.steering.logLatency.Load())),
 	}
 }

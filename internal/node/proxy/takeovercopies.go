@@ -49,7 +49,7 @@ func (s *server) requestCopies(q *copyQueue) {
 	q.sessions = nil
 	q.mutex.Unlock()
 	defer close(done)
-	if err := s.capture.ReplicateSessions(s.moves.ctx, s.settings.Load().deployment.Captures, sessions); err != nil {
+	if err := s.capture.ReplicateSessions(s.moves.ctx, s.placement.Load().cell.Captures, sessions); err != nil {
 		slog.Warn("sessions continue without the copies on several capture machines", "error", err)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"decoysplice/internal/cluster/control"
@@ -59,7 +61,7 @@ type visitState struct {
 func (s *server) startVisits(ctx context.Context, credentials *pki.Credentials) {
 	s.visits, s.visitWarnings.Interval = visit.NewClient(s.dialVisitOwner), 10*time.Second
 	s.visits.IsInInventory = func(name string) bool {
-		_, found := s.settings.Load().deployment.FindNode(name)
+		_, found := s.settings.Load().nodes[name]
 		return found
 	}
 	s.witnesses = witness.NewClient(ctx, credentials.ClientConfig, s.settings.Load().deployment.Sessions.LeaseGracePeriod)
@@ -68,7 +70,7 @@ func (s *server) startVisits(ctx context.Context, credentials *pki.Credentials) 
 func (s *server) dialVisitOwner(ctx context.Context, ownerName string, binding protocol.Binding) (protocol.Conn, error) {
 	binding.Proxy = s.node.Name
 	request := link.OpenRequest{Binding: binding, JoinsVisit: true, Replaceable: true}
-	if node, found := s.settings.Load().witnessCandidates[ownerName]; found {
+	if node, found := s.settings.Load().nodes[ownerName]; found && node.Role != pki.RoleAgent {
 		return s.witnesses.Open(ctx, node.Role, node.Address, request)
 	}
 	return s.decoys.OpenOnAgent(ctx, ownerName, request)
@@ -230,10 +232,5 @@ func (r *relay) constrainLegLocked(l *leg) {
 }
 
 func (c *connection) appendExternalDecoys(names []string) []string {
-	for name, isExternal := range c.server.settings.Load().externalDecoys {
-		if isExternal {
-			names = append(names, name)
-		}
-	}
-	return names
+	return slices.AppendSeq(names, maps.Keys(c.server.settings.Load().externalDecoys))
 }

@@ -169,7 +169,7 @@ func (c *testCluster) startPool(t testing.TB) *Pool { return c.startPoolOn(t, "p
 func (c *testCluster) startPoolOn(t testing.TB, machine string) *Pool {
 	p := New(Options{Machine: machine, GracePeriod: time.Minute, TLS: c.authority.Issue("proxy", pki.RoleProxy).ClientConfig(pki.RoleAgent)})
 	t.Cleanup(p.Close)
-	p.SetAgents(c.inventory, 0, 1)
+	p.SetAgents(c.inventory, Position{})
 	waitUntilAvailable(t, p, 3*len(c.hosts))
 	return p
 }

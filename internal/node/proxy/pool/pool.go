@@ -145,10 +145,10 @@ func New(options Options) *Pool {
 	return p
 }
 
-// SetAgents replaces the inventory. Leases on a removed agent fail. The index of
-// this proxy among proxyCount determines the agents that it uses.
-func (p *Pool) SetAgents(inventory []config.Agent, proxyIndex, proxyCount int) {
-	subsets := selectSubsets(inventory, p.options.Machine, proxyIndex, proxyCount)
+// SetAgents replaces the inventory. Leases on a removed agent fail. position determines
+// the agents that this proxy uses.
+func (p *Pool) SetAgents(inventory []config.Agent, position Position) {
+	subsets := selectSubsets(inventory, p.options.Machine, position)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	removed := p.agents
@@ -228,6 +228,6 @@ func (p *Pool) GetRoundTrip(tier protocol.Tier) time.Duration {
 
 // Close ends all leases and links.
 func (p *Pool) Close() {
-	p.SetAgents(nil, 0, 1)
+	p.SetAgents(nil, Position{})
 	p.links.Wait()
 }

@@ -46,7 +46,7 @@ func TestDrainedDecoyKeepsSessionsAndGetsNoMore(t *testing.T) {
 	drained := c.inventory[0].Hosts[0]
 	drained.Decoys = slices.Clone(drained.Decoys)
 	drained.Decoys[2].Drained = true
-	p.SetAgents([]config.Agent{{Node: c.inventory[0].Node, Hosts: []config.DecoyHost{drained}}}, 0, 1)
+	p.SetAgents([]config.Agent{{Node: c.inventory[0].Node, Hosts: []config.DecoyHost{drained}}}, Position{})
 	expectUnavailable(t, p, newRequest(protocol.Full))
 	readSlotID(t, lease)
 	if !p.Ready() {

@@ -20,8 +20,10 @@ func (p *Pool) hasAvailableDecoys(cheapCount int) bool {
 	configuredCounts, availableCounts := map[class]int{}, map[class]int{}
 	for _, target := range p.members {
 		for _, key := range listClasses(target.host.DecoyHost, target.Decoy) {
-			configuredCounts[key]++
-			if _, isInSubset := p.rankMemberLocked(target, key); target.available && isInSubset {
+			if _, isInSubset := p.rankMemberLocked(target, key); !isInSubset {
+				continue
+			}
+			if configuredCounts[key]++; target.available {
 				availableCounts[key]++
 			}
 		}
@@ -38,9 +40,14 @@ func (p *Pool) hasAvailableDecoys(cheapCount int) bool {
 func (p *Pool) IsConnected() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, target := range p.members {
-		if target.Tier == protocol.Cheap && target.available && !target.Drained && target.host.agent.isPermanent {
-			return true
+	for key, agents := range p.subsets {
+		if key.tier != protocol.Cheap {
+			continue
+		}
+		for name := range agents {
+			if slices.ContainsFunc(p.agents[name].members, func(target *member) bool { return target.Tier == protocol.Cheap && target.available && !target.Drained }) {
+				return true
+			}
 		}
 	}
 	return false

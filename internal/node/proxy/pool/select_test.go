@@ -63,7 +63,7 @@ func TestSubsetIsBoundedEvenAndCoversEachClass(t *testing.T) {
 		inventory[0].Hosts[0].Decoys = append(inventory[0].Hosts[0].Decoys, config.Decoy{Tier: protocol.Full, Persona: "rare"})
 		proxyCounts := map[string]int{}
 		for index := range size.proxyCount {
-			subsets := selectSubsets(inventory, "proxy-machine", index, size.proxyCount)
+			subsets := selectSubsets(inventory, "proxy-machine", Position{Index: index, Count: size.proxyCount})
 			common, rare := subsets[class{tier: protocol.Full, persona: "web"}], subsets[class{tier: protocol.Full, persona: "rare"}]
 			if len(common) != size.expectedSize || !rare["agent-0"] {
 				t.Fatalf("%+v: proxy %d uses %d agents, and for the rare persona %v", size, index, len(common), rare)
@@ -108,7 +108,7 @@ func TestLeaseMovesToAProxyThatHasNoLinkToItsAgent(t *testing.T) {
 	drained.Decoys = []config.Decoy{drained.Decoys[0]}
 	drained.Decoys[0].Drained = true
 	inventory[0].Hosts = []config.DecoyHost{drained}
-	second.SetAgents(inventory, 0, 1)
+	second.SetAgents(inventory, Position{})
 
 	request := newRequest(protocol.Cheap)
 	request.Decoy = "cheap-0a"

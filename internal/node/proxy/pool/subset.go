@@ -17,6 +17,13 @@ const (
 	preferredFullCount  = 2
 )
 
+// Position is that of a proxy among all, and among those of its cell. The zero value is the only proxy.
+type Position struct {
+	Index, Count             int
+	Cell                     string
+	IndexInCell, CountInCell int
+}
+
 // subset has the names of its agents as keys, and true for the preferred ones.
 type subset map[string]bool
 
@@ -51,8 +58,9 @@ func listClasses(parent config.DecoyHost, settings config.Decoy) []class {
 
 // selectSubsets places a class's agents on a ring, and the proxies evenly around
 // it. A proxy takes those from its own machine on, or else from its position.
-// Unlike a hash, that gives each agent the same number of proxies.
-func selectSubsets(inventory []config.Agent, machine string, proxyIndex, proxyCount int) map[class]subset {
+// Unlike a hash, that gives each agent the same number of proxies. A ring of cheap decoys has
+// only the agents of the cell and the shared ones, unless those lack the class.
+func selectSubsets(inventory []config.Agent, machine string, position Position) map[class]subset {
 	rings := map[class][]config.Node{}
 	for _, agent := range inventory {
 		served := map[class]bool{}
@@ -69,6 +77,11 @@ func selectSubsets(inventory []config.Agent, machine string, proxyIndex, proxyCo
 	}
 	subsets := map[class]subset{}
 	for key, ring := range rings {
+		proxyIndex, proxyCount := position.Index, max(position.Count, 1)
+		local := slices.DeleteFunc(slices.Clone(ring), func(node config.Node) bool { return node.Cell != position.Cell && node.Cell != config.SharedCell })
+		if key.tier == protocol.Cheap && len(local) > 0 && len(local) < len(ring) {
+			ring, proxyIndex, proxyCount = local, position.IndexInCell, max(position.CountInCell, 1)
+		}
 		startIndex := proxyIndex * len(ring) / proxyCount
 		ring = slices.Concat(ring[startIndex:], ring[:startIndex])
 		startIndex = max(slices.IndexFunc(ring, func(node config.Node) bool { return node.Machine == machine }), 0)
