@@ -36,6 +36,12 @@ func (NoState) ExpectDelta([]byte) error { return errNoDeltas }
 // DescribeDifference implements State.
 func (NoState) DescribeDifference() (string, error) { return "", nil }
 
+// ForeignFiles is the State of a database's emulator, whose replies depend on no file that a shell's emulator can write.
+type ForeignFiles struct{ NoState }
+
+// ApplyDelta implements State.
+func (ForeignFiles) ApplyDelta(protocol.Delta) error { return nil }
+
 // HandleStateMessage passes input, for which IsStateMessage holds, to state. It returns the verdict of a state check.
 func HandleStateMessage(state State, input protocol.Message) (outputs []protocol.Message, err error) {
 	switch input.Kind {

@@ -48,6 +48,8 @@ type Options struct {
 	VMCount, WholeVMCount int
 	// Real makes full machines run OpenSSH and Postfix.
 	Real bool
+	// AllServices gives the protocols of a server the same public addresses.
+	AllServices bool
 	// Attachment is a result of LoadAttachment. Each of its protocols has one
 	// public address, unless CheapCounts gives it more.
 	Attachment Attachment
@@ -141,6 +143,9 @@ func (o Options) applyDefaults() Options {
 	if o.replacesFullMachines(guestProtocol) {
 		o.CheapCounts[guestProtocol] = cmp.Or(o.CheapCounts[guestProtocol], 1)
 	}
+	for _, protocol := range o.listServerProtocols() {
+		o.CheapCounts[protocol] = cmp.Or(o.CheapCounts[protocol], 1)
+	}
 	for _, host := range o.Attachment.Hosts {
 		for protocol := range host.Services {
 			o.CheapCounts[protocol] = cmp.Or(o.CheapCounts[protocol], 1)
@@ -224,4 +229,12 @@ func (o Options) listDecoyProtocols() (names []string) {
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+// listServerProtocols returns those that AllServices puts on one address.
+func (o Options) listServerProtocols() []string {
+	if !o.AllServices {
+		return nil
+	}
+	return []string{"ssh", "telnet", "smtp", "postgres", "mysql"}
 }

@@ -74,6 +74,8 @@ func prepareLaunch(ctx context.Context, directory string, hostIndex int) (launch
 	case err != nil:
 	case hostIndex < 0 || hostIndex >= len(plan.Hosts):
 		err = fmt.Errorf("the host index is %d, expected 0 to %d", hostIndex, len(plan.Hosts)-1)
+	case plan.AllServices && os.Geteuid() != 0:
+		err = errors.New("a shell and a database on one machine need root: run the command with sudo")
 	case plan.Real && os.Geteuid() != 0:
 		err = errors.New("OpenSSH and Postfix need root: run the command with sudo")
 	case len(plan.Hosts) > 1 && os.Geteuid() != 0:

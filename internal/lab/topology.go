@@ -78,6 +78,7 @@ type topology struct {
 	// Protocols lists what the bundled full machines serve.
 	Protocols      []string      `json:"protocols"`
 	Real           bool          `json:"real"`
+	AllServices    bool          `json:"all_services,omitempty"`
 	Hosts          []Host        `json:"hosts"`
 	HostTunnelPort uint16        `json:"host_tunnel_port"`
 	StartTimeout   time.Duration `json:"start_timeout,omitempty"`
@@ -100,7 +101,7 @@ func planLab(options Options) (topology, config.Deployment) {
 	p := planner{
 		options: options,
 		topology: topology{
-			Version: topologyVersion, Real: options.Real, StartTimeout: options.StartTimeout,
+			Version: topologyVersion, Real: options.Real, AllServices: options.AllServices, StartTimeout: options.StartTimeout,
 			Protocols: slices.DeleteFunc(options.listDecoyProtocols(), options.replacesFullMachines),
 			Hosts:     options.Hosts, HostTunnelPort: options.HostTunnelPort, HostTunnelVNI: 1 + rand.IntN(1<<24-1),
 		},
@@ -166,11 +167,18 @@ func (p *planner) placeNode(role pki.Role, index int) config.Node {
 	return settings
 }
 
-// addCheapDecoys gives each cheap decoy one public address of each family.
+// addCheapDecoys gives each cheap decoy one public address of each family. The protocols of a server share theirs.
 func (p *planner) addCheapDecoys() []config.Decoy {
 	var decoys []config.Decoy
+	serverProtocols, nextOffset := p.options.listServerProtocols(), 1
+	for _, protocolName := range serverProtocols {
+		nextOffset = max(nextOffset, 1+p.options.CheapCounts[protocolName])
+	}
 	for _, protocolName := range p.options.listProtocols() {
-		count, firstOffset := p.options.CheapCounts[protocolName], len(p.topology.Services)+1
+		count, firstOffset := p.options.CheapCounts[protocolName], 1
+		if !slices.Contains(serverProtocols, protocolName) {
+			firstOffset, nextOffset = nextOffset, nextOffset+count
+		}
 		service, _ := p.options.Attachment.findService(protocolName)
 		decoyProtocol := p.options.Attachment.getDecoyProtocol(protocolName)
 		for index := range count {
@@ -183,7 +191,7 @@ func (p *planner) addCheapDecoys() []config.Decoy {
 		}
 		for _, prefix := range []netip.Prefix{publicPrefix, publicPrefix6} {
 			p.deployment.Services = append(p.deployment.Services, config.Service{
-				Addresses: config.AddressRange{First: offsetAddress(prefix.Addr(), firstOffset), Last: offsetAddress(prefix.Addr(), len(p.topology.Services))},
+				Addresses: config.AddressRange{First: offsetAddress(prefix.Addr(), firstOffset), Last: offsetAddress(prefix.Addr(), firstOffset+count-1)},
 				Persona:   personaName,
 				Ports:     map[uint16]string{service.Port: protocolName},
 			})

@@ -186,7 +186,11 @@ type Binding struct {
 	OmitsPayloads bool `json:"omits_payloads,omitempty"`
 	// Proxy is set only for the owners of the session's visit.
 	Proxy string `json:"proxy,omitempty"`
-	// Kernel is set for SSH on a full machine, if the persona has one.
+	// Listeners has the ports of Target if those have several protocols, and the session's decoys can show them.
+	Listeners []Listener `json:"listeners,omitempty"`
+	// VisitProtocol is set if Protocol shares its visit with other protocols of Target. It is equal for all of them.
+	VisitProtocol string `json:"visit_protocol,omitempty"`
+	// Kernel is set for SSH and with Listeners, if the persona has one.
 	Kernel *Kernel `json:"kernel,omitempty"`
 	// HostKeys is set only for a whole machine.
 	HostKeys *HostKeys `json:"host_keys,omitempty"`

@@ -54,12 +54,13 @@ var ErrNoQuorum = errors.New("no majority of the visit's owners answers")
 // Key identifies a visit.
 type Key struct {
 	Source, Target netip.Addr
-	Protocol       string
+	// Protocol is a result of protocol.Binding.GetVisitProtocol.
+	Protocol string
 }
 
 // NewKey returns the key of the session that binding describes.
 func NewKey(binding protocol.Binding) Key {
-	return Key{Source: binding.Source.Addr(), Target: binding.Target.Addr(), Protocol: binding.Protocol}
+	return Key{Source: binding.Source.Addr(), Target: binding.Target.Addr(), Protocol: binding.GetVisitProtocol()}
 }
 
 // Slot identifies a slot by the leg that created it. The zero value is no slot.

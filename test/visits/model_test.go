@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/crypto/ssh"
 
 	"decoysplice/internal/base/testenv"
@@ -41,6 +42,10 @@ type modelVisit struct {
 	seen, uploads []string
 	history       []string
 	refusalCount  int
+	// usesSQL is set at the address that also has PostgreSQL.
+	usesSQL       bool
+	database      *pgconn.PgConn
+	sqlWriteCount int
 }
 
 func (m *modelVisit) closeConnection(index int) {
@@ -78,6 +83,11 @@ func (m *modelVisit) runOnConnection(index int, name string, action modelAction,
 
 func (m *modelVisit) checkRead(index int, timeout time.Duration) (isAnswered bool) {
 	output, isAnswered := m.runOnConnection(index, "read", runExec("cat /tmp/f", ""), timeout)
+	m.compareRead(output, isAnswered)
+	return isAnswered
+}
+
+func (m *modelVisit) compareRead(output string, isAnswered bool) {
 	lines := strings.Fields(strings.TrimPrefix(output, "cat: /tmp/f: No such file or directory"))
 	for _, line := range m.unanswered {
 		if lineIndex := slices.Index(lines, line); lineIndex >= 0 {
@@ -89,7 +99,6 @@ func (m *modelVisit) checkRead(index int, timeout time.Duration) (isAnswered boo
 	if isAnswered && !slices.Equal(lines, m.confirmed) {
 		m.t.Errorf("%s has read %q, expected %q, after:\n%s", m.source, lines, m.confirmed, strings.Join(m.history, "\n"))
 	}
-	return isAnswered
 }
 
 // checkUploads hands the visit off, since only a full machine has their bytes.
@@ -101,12 +110,17 @@ func (m *modelVisit) checkUploads() {
 	}
 	m.closeConnection(0)
 	m.closeConnection(1)
+	m.closeDatabase()
 	if output, _ := m.runOnConnection(0, command, runExec(command, ""), time.Minute); output != expected {
 		m.t.Errorf("%s has no slot with its uploads, after:\n%s", m.source, strings.Join(m.history, "\n"))
 	}
 }
 
 func (m *modelVisit) runOperation() {
+	if m.usesSQL && m.random.IntN(2) == 0 {
+		m.runSQLOperation()
+		return
+	}
 	index, line := m.random.IntN(5)/4, fmt.Sprint(len(m.history))
 	name := slices.Sorted(maps.Keys(modelWrites))[m.random.IntN(len(modelWrites))]
 	switch m.random.IntN(8) {
@@ -133,13 +147,22 @@ func (m *modelVisit) runOperation() {
 // modelRun gets new visits in each round, so that each fault meets some on emulators.
 type modelRun struct {
 	visitor
-	visits []*modelVisit
+	// server is at the address with all services.
+	server     visitor
+	visits     []*modelVisit
+	roundCount int
 }
 
 func (r *modelRun) runRound(name string) {
-	for range 8 {
-		r.visits = append(r.visits, &modelVisit{visitor: r.withSource(len(r.visits)), random: rand.New(rand.NewPCG(*modelSeed, uint64(len(r.visits))))})
+	const shellVisitCount, serverVisitCount = 8, 2
+	for offset := range shellVisitCount {
+		index := r.roundCount*shellVisitCount + offset
+		r.visits = append(r.visits, &modelVisit{visitor: r.withSource(index), random: rand.New(rand.NewPCG(*modelSeed, uint64(index)))})
+		if offset < serverVisitCount {
+			r.visits = append(r.visits, &modelVisit{visitor: r.server.withSource(index), random: rand.New(rand.NewPCG(^*modelSeed, uint64(index))), usesSQL: true})
+		}
 	}
+	r.roundCount++
 	runInParallel(len(r.visits), func(index int) string {
 		m := r.visits[index]
 		m.history = append(m.history, name)
@@ -202,8 +225,11 @@ func (r *modelRun) changeBlackholes(action string) {
 func TestVisitsMatchTheirModel(t *testing.T) {
 	t.Parallel()
 	testenv.RequireRoot(t)
-	c := startCluster(t, lab.Options{FullCount: 2, CheapCounts: map[string]int{"ssh": 6}, Sessions: config.Sessions{LeaseGracePeriod: modelGracePeriod}})
-	r := &modelRun{visitor: c.newVisitor(t, "ssh")}
+	c := startCluster(t, lab.Options{AllServices: true, FullCount: 2, CheapCounts: map[string]int{"ssh": 6, "postgres": 3}, Sessions: config.Sessions{LeaseGracePeriod: modelGracePeriod}})
+	r := &modelRun{server: c.newVisitor(t, "ssh")}
+	for range 3 { // The third is the first without another service.
+		r.visitor = c.newVisitor(t, "ssh")
+	}
 	faults := []func(){
 		func() { r.restartProxy("proxy-1") },
 		func() { r.replaceDisk("agent-1", *modelSeed%2 == 0) },
@@ -233,9 +259,13 @@ func TestVisitsMatchTheirModel(t *testing.T) {
 		return ""
 	})
 	r.expectAnswers()
-	var confirmedCount, unansweredCount, refusalCount int
+	var confirmedCount, unansweredCount, refusalCount, sqlWriteCount int
 	for _, m := range r.visits {
 		confirmedCount, unansweredCount, refusalCount = confirmedCount+len(m.confirmed), unansweredCount+len(m.unanswered), refusalCount+m.refusalCount
+		sqlWriteCount += m.sqlWriteCount
+	}
+	if t.Logf("%d writes were confirmed by a database", sqlWriteCount); sqlWriteCount == 0 {
+		t.Error("expected such a write")
 	}
 	if t.Logf("%d writes were confirmed, %d unanswered and %d refused", confirmedCount, unansweredCount, refusalCount); confirmedCount < len(r.visits) || refusalCount == 0 {
 		t.Error("expected a confirmed write for each visit, and a refusal")

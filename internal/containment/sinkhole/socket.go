@@ -10,8 +10,11 @@ import (
 )
 
 // allowAnyAddress is needed for IPv6, where a local route does not suffice to bind an address.
+// SO_REUSEPORT shares the port with a slot's imitated server, which has the same user.
 func allowAnyAddress(_, _ string, raw syscall.RawConn) error {
-	return controlSocket(raw, func(descriptor int) error { return unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_FREEBIND, 1) })
+	return controlSocket(raw, func(descriptor int) error {
+		return errors.Join(unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_FREEBIND, 1), unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1))
+	})
 }
 
 func controlSocket(raw syscall.RawConn, control func(descriptor int) error) (err error) {

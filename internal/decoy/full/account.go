@@ -26,9 +26,20 @@ var unavailableServer = regexp.MustCompile(`Too many connections|Can't connect|L
 // shellAccounts runs the script of a slot whose guest serves the shell itself.
 var shellAccounts = &installedDaemon{daemon: &openSSHDaemon}
 
-// ReadAccount implements decoy.AccountReader. The attacker controls the script's
-// programs, and so the logins of this one visit.
-func (s *sandboxSlot) ReadAccount(openContext context.Context, binding protocol.Binding, query protocol.AccountQuery) (protocol.StoredAccount, error) {
+// ReadAccount implements decoy.AccountReader.
+func (s *sandboxSlot) ReadAccount(ctx context.Context, binding protocol.Binding, query protocol.AccountQuery) (protocol.StoredAccount, error) {
+	if databaseDaemons[binding.Protocol] != nil && s.findService(binding.Protocol) == nil {
+		return protocol.StoredAccount{}, nil // It has only the persona's accounts, so a wrong password starts no server.
+	}
+	service, err := s.ensureService(binding.Protocol)
+	if err != nil {
+		return protocol.StoredAccount{}, err
+	}
+	return service.readAccount(ctx, binding, query)
+}
+
+// readAccount runs programs that the attacker controls, who so controls the logins of this one visit.
+func (s *slotService) readAccount(openContext context.Context, binding protocol.Binding, query protocol.AccountQuery) (protocol.StoredAccount, error) {
 	ctx, cancel := context.WithTimeout(openContext, accountTimeout)
 	defer cancel()
 	server := s.daemon

@@ -8,13 +8,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"os"
+	"path"
 	"slices"
 	"time"
 
 	"decoysplice/internal/base/exactjson"
 	"decoysplice/internal/decoy"
+	"decoysplice/internal/decoy/hostmodel"
 	"decoysplice/internal/decoy/sandbox"
 	"decoysplice/internal/protocol"
 )
@@ -30,7 +33,10 @@ type sandboxHeader struct {
 	// IsShutDown makes the restored slot show a reboot. BootTime is that of an earlier one.
 	IsShutDown bool      `json:"shut_down,omitempty"`
 	BootTime   time.Time `json:"boot_time,omitzero"`
-	// HasDump is set if the result of the server's dumpScript has all confirmed writes.
+	// AddedServices has the protocols that the slot has started besides its own, and AddedUsers what Users has for that.
+	AddedServices []string            `json:"added_services,omitempty"`
+	AddedUsers    map[string][]string `json:"added_users,omitempty"`
+	// HasDump is set if the result of a server's dumpScript has all confirmed writes.
 	HasDump bool `json:"dump,omitempty"`
 	// CrashDumpID is random. If the files have it, a dumpScript has succeeded after the crash of the host's process.
 	CrashDumpID string `json:"crash_dump_id,omitempty"`
@@ -58,21 +64,24 @@ func describeLayer(layerPath string) (layerVersion, error) {
 // Save implements decoy.SavableSlot. It shuts a server down, since a recovery from a
 // crash would empty unlogged tables and advance sequences.
 func (s *sandboxSlot) Save(ctx context.Context, store decoy.StoreFunc) (err error) {
-	server := s.daemon
-	if slices.ContainsFunc(s.sandbox.ListPrograms(), s.isForeignProgram) {
+	servers := s.listServers()
+	isForeign := func(program sandbox.Program) bool {
+		return !slices.ContainsFunc(servers, func(server *slotService) bool { return server.isOwnProgram(program) })
+	}
+	if slices.ContainsFunc(s.sandbox.ListPrograms(), isForeign) {
 		return decoy.ErrSlotBusy
 	}
 	header, err := s.encodeHeader(ctx, sandboxHeader{})
 	if err != nil {
 		return err
 	}
-	if server != nil {
-		if err := server.stop(ctx, s.sandbox); err != nil {
+	for _, server := range servers {
+		if err := server.daemon.stop(ctx, s.sandbox); err != nil {
 			return err
 		}
 		defer func() {
 			if err != nil {
-				err = errors.Join(err, server.resume(ctx, s.sandbox))
+				err = errors.Join(err, server.daemon.resume(ctx, s.sandbox))
 			}
 		}()
 	}
@@ -81,7 +90,7 @@ func (s *sandboxSlot) Save(ctx context.Context, store decoy.StoreFunc) (err erro
 
 // ShutDown implements decoy.RebootableSlot.
 func (s *sandboxSlot) ShutDown(ctx context.Context, store decoy.StoreFunc) error {
-	hasDump, _ := s.dumpMemory(ctx) // The files of a broken server are saved too.
+	hasDump, _ := dumpMemory(ctx, s.listServers()) // The files of a broken server are saved too.
 	header, err := s.encodeHeader(ctx, sandboxHeader{IsShutDown: true, HasDump: hasDump})
 	if err != nil {
 		return err
@@ -95,7 +104,7 @@ func (s *sandboxSlot) ShutDown(ctx context.Context, store decoy.StoreFunc) error
 
 // getExitTimeout is longer for a database, whose recovery from a crash would empty unlogged tables.
 func (s *sandboxSlot) getExitTimeout() time.Duration {
-	if s.daemon != nil && s.daemon.clientScript != "" {
+	if len(s.listDatabases()) > 0 {
 		return 20 * time.Second
 	}
 	return 3 * time.Second
@@ -119,8 +128,16 @@ func (s *sandboxSlot) encodeHeader(ctx context.Context, header sandboxHeader) (_
 
 func (s *sandboxSlot) addSlotState(header *sandboxHeader) {
 	header.HasInterface, header.BootTime = s.hasInterface.Load(), s.bootTime
-	for user := range s.logins.users.Range {
-		header.Users = append(header.Users, user.(string))
+	for _, service := range s.listServices()[1:] {
+		header.AddedServices = append(header.AddedServices, service.protocolName)
+	}
+	header.AddedUsers = map[string][]string{}
+	for key := range s.users.Range {
+		if user := key.(loginUser); user.protocolName == s.origin.protocolName {
+			header.Users = append(header.Users, user.name)
+		} else {
+			header.AddedUsers[user.protocolName] = append(header.AddedUsers[user.protocolName], user.name)
+		}
 	}
 }
 
@@ -200,10 +217,11 @@ func (s *sandboxService) unpackFiles(ctx context.Context, binding protocol.Bindi
 }
 
 func (s *sandboxService) startRestoredSlot(ctx context.Context, box *sandbox.Sandbox, binding protocol.Binding, header sandboxHeader) (decoy.Slot, error) {
-	slot := &sandboxSlot{sandbox: box, daemon: s.daemon, bootTime: header.BootTime}
+	slot := s.newSlot(box)
+	slot.bootTime = header.BootTime
 	slot.hasSession.Store(true)
 	if header.IsShutDown {
-		slot.bootTime, header.Kernel.LastPID = time.Now().Add(-serverStartDelay).Truncate(time.Second), 0
+		slot.bootTime, header.Kernel.LastPID = time.Now().Add(-hostmodel.ServerStartDelay).Truncate(time.Second), 0
 	}
 	header.Kernel.Hostname = cmp.Or(header.Kernel.Hostname, binding.Hostname)
 	binding = slot.applyBootTime(binding)
@@ -227,21 +245,55 @@ func openSavedLayers(versions []layerVersion) (layers []*sandbox.Layer, err erro
 	return layers, nil
 }
 
+// resumeServer precedes the binding.
+func (s *slotService) resumeServer(ctx context.Context, header sandboxHeader) error {
+	d := s.daemon
+	if d == nil || d.bindScript != "" {
+		return nil
+	}
+	if header.IsShutDown && d.rebootScript != "" {
+		if err := runBeforeBinding(ctx, s.sandbox, d.buildCommand(d.rebootScript, header.listDumpVariables()...), nil); err != nil {
+			return fmt.Errorf("reboot %s: %w", d.program, err)
+		}
+	}
+	if err := runBeforeBinding(ctx, s.sandbox, d.buildCommand(d.resumeScript), nil); err != nil {
+		return fmt.Errorf("start %s: %w", d.program, err)
+	}
+	if !header.HasDump && header.CrashDumpID == "" || d.loadScript == "" {
+		return nil
+	}
+	if err := runBeforeBinding(ctx, s.sandbox, d.buildCommand(d.loadScript, header.listDumpVariables()...), nil); err != nil {
+		// Its clients must not read the tables without their rows.
+		stopErr := s.sandbox.Run(ctx, sandbox.Command{Script: "pkill --signal KILL --exact " + path.Base(d.program), User: d.user}, nil)
+		return fmt.Errorf("load the rows of %s: %w", d.program, errors.Join(err, stopErr))
+	}
+	return nil
+}
+
+// resumeServers leaves a broken database down if the slot's other services still have files to serve.
+func (s *sandboxSlot) resumeServers(ctx context.Context, binding protocol.Binding, header sandboxHeader) error {
+	for _, protocolName := range header.AddedServices {
+		source, err := s.origin.machine.findSandboxService(protocolName)
+		if err != nil {
+			return err
+		}
+		s.addService(source)
+	}
+	for _, service := range s.listServices() {
+		switch err := service.resumeServer(ctx, header); {
+		case err == nil:
+		case ctx.Err() != nil || !binding.SharesSlot() && len(header.AddedServices) == 0:
+			return err
+		default:
+			slog.Warn("a server of a restored slot stays down", "session", binding.SessionID, "error", err)
+		}
+	}
+	return nil
+}
+
 func (s *sandboxService) resumeSlot(ctx context.Context, slot *sandboxSlot, binding protocol.Binding, header sandboxHeader) error {
-	if header.IsShutDown && s.daemon != nil && s.daemon.rebootScript != "" {
-		if err := runBeforeBinding(ctx, slot.sandbox, s.daemon.buildCommand(s.daemon.rebootScript, header.listDumpVariables()...), nil); err != nil {
-			return fmt.Errorf("reboot %s: %w", s.daemon.program, err)
-		}
-	}
-	if s.daemon != nil && s.daemon.bindScript == "" {
-		if err := runBeforeBinding(ctx, slot.sandbox, s.daemon.buildCommand(s.daemon.resumeScript), nil); err != nil {
-			return fmt.Errorf("start %s: %w", s.daemon.program, err)
-		}
-	}
-	if (header.HasDump || header.CrashDumpID != "") && s.daemon != nil {
-		if err := runBeforeBinding(ctx, slot.sandbox, s.daemon.buildCommand(s.daemon.loadScript, header.listDumpVariables()...), nil); err != nil {
-			return fmt.Errorf("load the rows of %s: %w", s.daemon.program, err)
-		}
+	if err := slot.resumeServers(ctx, binding, header); err != nil {
+		return err
 	}
 	if s.network != nil {
 		if err := slot.attachNetwork(s.network); err != nil {
@@ -256,7 +308,12 @@ func (s *sandboxService) resumeSlot(ctx context.Context, slot *sandboxSlot, bind
 		slot.addInterface()
 	}
 	for _, user := range header.Users {
-		slot.logins.users.Store(user, nil)
+		slot.addUser(loginUser{s.protocolName, user})
+	}
+	for protocolName, users := range header.AddedUsers {
+		for _, user := range users {
+			slot.addUser(loginUser{protocolName, user})
+		}
 	}
 	s.setDestination(slot, binding)
 	slot.publishRecording()

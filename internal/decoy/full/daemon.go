@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"net"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,6 +30,9 @@ type daemon struct {
 	programPattern string
 	user           string
 	port           uint16
+	// clientName and fileReference are set for a database. They match a program that connects
+	// to its Unix socket, and a command that may read its files or signal it.
+	clientName, fileReference *regexp.Regexp
 	// templateScript is optional. It writes a tar archive of initial state.
 	templateScript string
 	// templateDirectory, relative to the root, holds that state.
@@ -73,6 +77,7 @@ var (
 		accountScript: "postgres-account.sh", loginScript: "postgres-login.sh", defaultLogin: "postgres",
 		stopScript: "postgres-stop.sh", resumeScript: "postgres-resume.sh", rebootScript: "postgres-reboot.sh",
 		templateDirectory: "var/lib/postgresql", flushScript: "postgres-flush.sh",
+		clientName: regexp.MustCompile(`^(psql|pg|(cluster|create|drop|reindex|vacuum)(db|user))`), fileReference: compileFileReference("postgres", `\bpg_[a-z]`),
 	}
 	mariaDBDaemon = daemon{
 		debianPackage: "mariadb-server", programPattern: "/usr/sbin/mariadbd", user: "mysql", port: 3306,
@@ -80,6 +85,7 @@ var (
 		accountScript: "mariadb-account.sh", loginScript: "mariadb-login.sh", defaultLogin: "root",
 		stopScript: "mariadb-stop.sh", resumeScript: "mariadb-start.sh", rebootScript: "mariadb-reboot.sh", uuidScript: "mariadb-uuid.sh",
 		templateDirectory: "var/lib/mysql", flushScript: "mariadb-flush.sh", dumpScript: "mariadb-dump.sh", loadScript: "mariadb-load.sh",
+		clientName: regexp.MustCompile(`^(mariadb($|-)|mysql($|[^d]|dump))`), fileReference: compileFileReference("mysql|mariadb", `\.ibd\b`),
 	}
 	openSSHDaemon = daemon{
 		debianPackage: "openssh-server", programPattern: "/usr/sbin/sshd", user: "root", port: 22,
@@ -93,6 +99,11 @@ var (
 		startScript: "postfix-start.sh", bindScript: "postfix-bind.sh",
 	}
 )
+
+// compileFileReference does not match a mere name, as in "ps aux | grep mysql".
+func compileFileReference(names, otherPattern string) *regexp.Regexp {
+	return regexp.MustCompile(`/var/lib/?($|[^a-z/])|\bfind +/(var)?/?\s|(/lib/|/run/|/log/|~|\b(cd|ls|du|su|tar|pkill|killall) ([^|;&]* )?)(` + names + `)|` + otherPattern)
+}
 
 // installedDaemon is a daemon whose program the image has.
 type installedDaemon struct {

@@ -19,31 +19,36 @@ import (
 // closeProbeTimeout bounds the probe of a slot whose server has closed a connection.
 const closeProbeTimeout = 10 * time.Second
 
-// loginState belongs to one slot.
+// loginUser is a name that has logged in to a service.
+type loginUser struct{ protocolName, name string }
+
+// loginState belongs to one service of a slot.
 type loginState struct {
 	// mutex keeps other connections, including those of scripts, from taking
 	// the connection id or the PID that a database session has prepared.
 	mutex sync.RWMutex
-	// users has the names that have logged in. If one no longer exists, the visit has removed it.
-	users sync.Map
 	// deferredUser is that of a first session which has not logged in yet.
 	deferredUser atomic.Pointer[string]
 	verdicts     verdictQueue
 }
 
-func (s *sandboxSlot) hasLoggedIn(user string) bool {
-	_, found := s.logins.users.Load(user)
+func (s *slotService) hasLoggedIn(user string) bool {
+	_, found := s.users.Load(loginUser{s.protocolName, user})
 	return found
 }
 
-func (s *sandboxSlot) addLoginUser(user string) {
-	if _, isKnown := s.logins.users.LoadOrStore(user, nil); !isKnown {
+func (s *slotService) addLoginUser(user string) { s.addUser(loginUser{s.protocolName, user}) }
+
+func (s *sandboxSlot) addShellUser(user string) { s.addUser(loginUser{"ssh", user}) }
+
+func (s *sandboxSlot) addUser(user loginUser) {
+	if _, isKnown := s.users.LoadOrStore(user, nil); !isKnown {
 		_ = s.recovery.updateRecord() // the record logs a failed write
 	}
 }
 
 // runLoginScript runs the account script or the login script of server.
-func (s *sandboxSlot) runLoginScript(ctx context.Context, server *installedDaemon, scriptName string, variables ...string) ([]byte, error) {
+func (s *slotService) runLoginScript(ctx context.Context, server *installedDaemon, scriptName string, variables ...string) ([]byte, error) {
 	if server.clientScript != "" {
 		s.logins.mutex.RLock()
 		defer s.logins.mutex.RUnlock()
@@ -52,7 +57,7 @@ func (s *sandboxSlot) runLoginScript(ctx context.Context, server *installedDaemo
 }
 
 // createLogin adds an account of the persona to the server, unless it has been used before.
-func (s *sandboxSlot) createLogin(ctx context.Context, user string) error {
+func (s *slotService) createLogin(ctx context.Context, user string) error {
 	if d := s.daemon; d.loginScript != "" && user != d.defaultLogin && !s.hasLoggedIn(user) {
 		if _, err := s.runLoginScript(ctx, d, d.loginScript, "LOGIN_USER="+user); err != nil {
 			return fmt.Errorf("create login %q: %w", user, err)
@@ -63,7 +68,7 @@ func (s *sandboxSlot) createLogin(ctx context.Context, user string) error {
 
 // openServerSession needs no password: the proxy has authenticated the attacker, and
 // nothing outside the sandbox can reach the server.
-func (s *sandboxSlot) openServerSession(ctx context.Context, binding protocol.Binding) (protocol.Conn, error) {
+func (s *slotService) openServerSession(ctx context.Context, binding protocol.Binding) (protocol.Conn, error) {
 	d := s.daemon
 	server := protocol.Server{
 		Binding:            binding,
@@ -88,9 +93,12 @@ func (s *sandboxSlot) openServerSession(ctx context.Context, binding protocol.Bi
 	if err != nil {
 		return nil, err
 	}
-	if d.daemon == &openSSHDaemon {
+	switch {
+	case d.daemon == &openSSHDaemon:
 		conn = s.sandbox.ApplyPIDPlan(conn, binding)
-	} else {
+	case binding.SharesSlot():
+		conn = s.sandbox.AddServerState(conn, binding, s.addShellUser)
+	default:
 		conn = decoy.AddState(conn, decoy.NoState{})
 	}
 	return wire.ServerConn{Conn: conn, Probe: func(error) error {
@@ -101,13 +109,13 @@ func (s *sandboxSlot) openServerSession(ctx context.Context, binding protocol.Bi
 }
 
 // restoreLoginKey fails if the visit has stopped sshd.
-func (s *sandboxSlot) restoreLoginKey(ctx context.Context) error {
+func (s *slotService) restoreLoginKey(ctx context.Context) error {
 	s.logins.mutex.Lock()
 	defer s.logins.mutex.Unlock()
 	return s.sandbox.Run(ctx, s.daemon.buildCommand("sshd-repair.sh"), nil)
 }
 
-func (s *sandboxSlot) connectServer(ctx context.Context, server protocol.Server) (protocol.Conn, error) {
+func (s *slotService) connectServer(ctx context.Context, server protocol.Server) (protocol.Conn, error) {
 	d := s.daemon
 	if d.clientScript != "" {
 		s.logins.mutex.Lock()

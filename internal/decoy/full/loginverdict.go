@@ -23,7 +23,7 @@ import (
 
 // checkLogin asks the image's sshd, for one connection from the attacker's address. A certificate of
 // this call stands in for the credential, so that sshd and PAM apply their rules for the account.
-func (s *sandboxSlot) checkLogin(ctx context.Context, binding protocol.Binding, query protocol.AccountQuery) (protocol.LoginVerdict, error) {
+func (s *slotService) checkLogin(ctx context.Context, binding protocol.Binding, query protocol.AccountQuery) (protocol.LoginVerdict, error) {
 	certificate, signer, signerErr := newProbeCertificate(query.User)
 	output, scriptOutput, pipeErr := os.Pipe()
 	if err := errors.Join(signerErr, pipeErr); err != nil {

@@ -39,7 +39,7 @@ func TestRootOnlyLoginRulesAreThoseOfTheImage(t *testing.T) {
 			binding := newBinding("ssh", "root")
 			slot := acquireSlot(t, machine, binding).(*sandboxSlot)
 			openShell(t, slot, binding).expectOutput(test.command, "")
-			verdict, err := slot.checkLogin(t.Context(), binding, protocol.AccountQuery{User: test.user, Login: &protocol.LoginQuery{Method: protocol.LoginByPassword}})
+			verdict, err := slot.findService("ssh").checkLogin(t.Context(), binding, protocol.AccountQuery{User: test.user, Login: &protocol.LoginQuery{Method: protocol.LoginByPassword}})
 			if err != nil || verdict != test.expected {
 				t.Errorf("the verdict is %#v (error %v), expected %#v", verdict, err, test.expected)
 			}
@@ -54,7 +54,7 @@ func TestRootOnlyEndOfSSHDIsNoVerdict(t *testing.T) {
 	binding := newBinding("ssh", "root")
 	slot := acquireSlot(t, startMachine(t, Options{}), binding).(*sandboxSlot)
 	openShell(t, slot, binding).expectOutput(`printf '#!/bin/sh\nkill -KILL $PPID' >/tmp/end; chmod +x /tmp/end; sed -i '1i account required pam_exec.so /tmp/end' /etc/pam.d/sshd`, "")
-	verdict, err := slot.checkLogin(t.Context(), binding, protocol.AccountQuery{User: "root", Login: &protocol.LoginQuery{Method: protocol.LoginByPassword}})
+	verdict, err := slot.findService("ssh").checkLogin(t.Context(), binding, protocol.AccountQuery{User: "root", Login: &protocol.LoginQuery{Method: protocol.LoginByPassword}})
 	if err == nil || verdict != (protocol.LoginVerdict{}) {
 		t.Errorf("the verdict is %#v (error %v), expected an error", verdict, err)
 	}
@@ -102,7 +102,7 @@ func TestRootOnlyLoginCheckIsNotRecorded(t *testing.T) {
 	}}), newBinding("ssh", "root")
 	slot, err := machine.Acquire(t.Context(), binding)
 	testenv.RequireNoError(t, err)
-	_, err = slot.(*sandboxSlot).checkLogin(t.Context(), binding, protocol.AccountQuery{User: "root", Login: &protocol.LoginQuery{Method: protocol.LoginByKey}})
+	_, err = slot.(*sandboxSlot).findService("ssh").checkLogin(t.Context(), binding, protocol.AccountQuery{User: "root", Login: &protocol.LoginQuery{Method: protocol.LoginByKey}})
 	testenv.RequireNoError(t, err)
 	testenv.RequireNoError(t, slot.Close())
 	mutex.Lock()

@@ -112,7 +112,7 @@ func New(options Options) (*Machine, error) {
 	var mutex sync.Mutex
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(options.Protocols))) {
 		group.Go(func() error {
-			started, err := startService(name, options)
+			started, err := m.startService(name, options)
 			mutex.Lock()
 			defer mutex.Unlock()
 			switch {
@@ -172,6 +172,15 @@ func (m *Machine) findService(name string) (service, error) {
 		return nil, fmt.Errorf("acquire %q slot: %w", name, cmp.Or(m.unavailable[name], ErrUnavailable))
 	}
 	return found, nil
+}
+
+// findSandboxService returns a service that a slot of another one can start.
+func (m *Machine) findSandboxService(name string) (*sandboxService, error) {
+	found, err := m.findService(name)
+	if source, isSandboxed := found.(*sandboxService); isSandboxed && (databaseDaemons[name] != nil || name == "ssh") {
+		return source, nil
+	}
+	return nil, cmp.Or(err, fmt.Errorf("%w: %q cannot share a slot", ErrUnavailable, name))
 }
 
 // Close destroys the slots that have not been acquired.

@@ -84,9 +84,11 @@ func RecoverSlot(ctx context.Context, state []byte, orphan *sandbox.Orphan, stor
 func (s *sandboxSlot) EnableRecovery(record decoy.RecoveryRecord, timeout time.Duration) {
 	header := sandboxHeader{IsShutDown: true}
 	recovery := sandbox.Recovery{DumpTimeout: crashDumpTimeout, ExitTimeout: s.getExitTimeout(), WaitTimeout: timeout}
-	if s.daemon != nil && s.daemon.dumpScript != "" {
-		header.CrashDumpID = s.recovery.getCrashDumpID()
-		recovery.Dump = s.daemon.buildCommand(s.daemon.dumpScript, "CRASH_DUMP_ID="+header.CrashDumpID)
+	for _, d := range s.listDatabases() {
+		if d.dumpScript != "" {
+			header.CrashDumpID = s.recovery.getCrashDumpID()
+			recovery.Dump = d.buildCommand(d.dumpScript, "CRASH_DUMP_ID="+header.CrashDumpID)
+		}
 	}
 	var listener *os.File
 	var err error

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"decoysplice/internal/decoy/sandbox"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 )
@@ -24,14 +25,16 @@ func isResettableInput(input protocol.Message) bool {
 func (s *sandboxService) recycleSlot(used *sandboxSlot, binding protocol.Binding) error {
 	ctx, cancel := context.WithTimeout(s.pool.ctx, resetTimeout)
 	defer cancel()
-	next := &sandboxSlot{namespace: used.namespace, attachment: used.attachment}
+	var box *sandbox.Sandbox
 	err := errors.ErrUnsupported
 	if !used.hasInterface.Load() && s.daemon == nil && binding.Login.User == s.options.User {
-		next.sandbox, err = used.sandbox.Reset(ctx)
+		box, err = used.sandbox.Reset(ctx)
 	}
 	if err != nil {
 		slog.Debug("slot is destroyed instead of reset", "protocol", binding.Protocol, "reason", err)
 		return used.Close()
 	}
+	next := s.newSlot(box)
+	next.namespace, next.attachment = used.namespace, used.attachment
 	return s.pool.putBack(next)
 }

@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"path"
 	"slices"
 	"time"
 
@@ -15,21 +14,24 @@ import (
 	"decoysplice/internal/protocol"
 )
 
-// isForeignProgram reports whether program is not a process of the slot's server.
-func (s *sandboxSlot) isForeignProgram(program sandbox.Program) bool {
-	return s.daemon == nil || program.Name != path.Base(s.daemon.program)
-}
-
 // ProbeServer implements decoy.ServerProber for a database. That is hung while one of its
 // processes is stopped, or while none is runnable and it answers no new connection.
+// In a slot with several services, the visit's own shell may have stopped it.
 func (s *sandboxSlot) ProbeServer(ctx context.Context) error {
+	if services := s.listServices(); len(services) == 1 {
+		return services[0].probeServer(ctx)
+	}
+	return nil
+}
+
+func (s *slotService) probeServer(ctx context.Context) error {
 	const timeout, pollInterval = 30 * time.Second, 250 * time.Millisecond
 	if s.daemon == nil || s.daemon.clientScript == "" {
 		return nil
 	}
 	deadline := time.Now().Add(timeout)
 	for ; time.Now().Before(deadline) && ctx.Err() == nil; sleep.For(ctx, pollInterval) {
-		switch programs := slices.DeleteFunc(s.sandbox.ListPrograms(), s.isForeignProgram); {
+		switch programs := slices.DeleteFunc(s.sandbox.ListPrograms(), func(program sandbox.Program) bool { return !s.isOwnProgram(program) }); {
 		case slices.ContainsFunc(programs, func(program sandbox.Program) bool { return program.IsStopped }):
 		case slices.ContainsFunc(programs, func(program sandbox.Program) bool { return program.IsRunnable }):
 			return nil
@@ -41,7 +43,7 @@ func (s *sandboxSlot) ProbeServer(ctx context.Context) error {
 }
 
 // waitForAccept takes a greeting, a close and a refusal as answers.
-func (s *sandboxSlot) waitForAccept(ctx context.Context, deadline time.Time) error {
+func (s *slotService) waitForAccept(ctx context.Context, deadline time.Time) error {
 	s.logins.mutex.RLock()
 	defer s.logins.mutex.RUnlock()
 	loopback := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), 0)

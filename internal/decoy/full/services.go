@@ -39,7 +39,7 @@ func ListAvailableProtocols(adapters map[string]protocol.Adapter) []string {
 	})
 }
 
-func startService(name string, options Options) (service, error) {
+func (m *Machine) startService(name string, options Options) (service, error) {
 	server := databaseDaemons[name]
 	if options.Real && realDaemons[name] != nil {
 		if !sandbox.HasIDRanges() {
@@ -49,11 +49,11 @@ func startService(name string, options Options) (service, error) {
 	}
 	switch adapter := options.Adapters[name]; {
 	case name == "ssh" && server == nil:
-		return startSandboxService(options, nil, nil)
+		return m.startSandboxService(name, options, nil, nil)
 	case adapter == nil:
 		return nil, fmt.Errorf("%w: no adapter is named %q", ErrUnavailable, name)
 	case server != nil:
-		return startSandboxService(options, server, adapter)
+		return m.startSandboxService(name, options, server, adapter)
 	case builtinServers[name] != nil:
 		return builtinService{adapter: adapter, newServer: builtinServers[name]}, nil
 	default:

@@ -9,7 +9,15 @@ import (
 	"decoysplice/internal/protocol/shell"
 )
 
-func (s *sandboxSlot) Open(ctx context.Context, binding protocol.Binding) (conn protocol.Conn, err error) {
+func (s *sandboxSlot) Open(ctx context.Context, binding protocol.Binding) (protocol.Conn, error) {
+	service, err := s.ensureService(binding.Protocol)
+	if err != nil {
+		return nil, err
+	}
+	return service.openSession(ctx, binding)
+}
+
+func (s *slotService) openSession(ctx context.Context, binding protocol.Binding) (conn protocol.Conn, err error) {
 	binding = s.applyBootTime(binding)
 	s.recording.causes.SetSession(binding)
 	isReal := s.daemon != nil && s.daemon.daemon == &openSSHDaemon
@@ -29,6 +37,9 @@ func (s *sandboxSlot) Open(ctx context.Context, binding protocol.Binding) (conn 
 		}
 	}
 	if s.daemon == nil || isReal {
+		if len(s.binding.Listeners) > 0 {
+			conn = preparingConn{Conn: conn, slot: s.sandboxSlot, user: binding.Login.User}
+		}
 		conn = s.sandbox.AddState(conn, binding, s.addLoginUser)
 	}
 	if s.recording.destination != nil {
@@ -37,7 +48,7 @@ func (s *sandboxSlot) Open(ctx context.Context, binding protocol.Binding) (conn 
 	return conn, nil
 }
 
-func (s *sandboxSlot) deferLogin(binding protocol.Binding, greeting protocol.Message) protocol.Conn {
+func (s *slotService) deferLogin(binding protocol.Binding, greeting protocol.Message) protocol.Conn {
 	s.logins.deferredUser.Store(&binding.Login.User)
 	return newDeferredConn(s.sandbox.GetContext(), greeting, func(ctx context.Context) (protocol.Conn, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), startTimeout) // a canceled call would end the guest
@@ -48,7 +59,7 @@ func (s *sandboxSlot) deferLogin(binding protocol.Binding, greeting protocol.Mes
 }
 
 // createDeferredAccount shows the first session's account to a later one, even if that session has had no input.
-func (s *sandboxSlot) createDeferredAccount(ctx context.Context) (err error) {
+func (s *slotService) createDeferredAccount(ctx context.Context) (err error) {
 	user := s.logins.deferredUser.Swap(nil)
 	switch {
 	case user == nil:
@@ -64,7 +75,7 @@ func (s *sandboxSlot) createDeferredAccount(ctx context.Context) (err error) {
 	return err
 }
 
-func (s *sandboxSlot) logIn(ctx context.Context, binding protocol.Binding) (conn protocol.Conn, err error) {
+func (s *slotService) logIn(ctx context.Context, binding protocol.Binding) (conn protocol.Conn, err error) {
 	if s.daemon != nil {
 		conn, err = s.openServerSession(ctx, binding)
 	} else if conn, err = s.sandbox.OpenShell(ctx, binding); err == nil {

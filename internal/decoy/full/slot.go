@@ -27,6 +27,8 @@ const shellPoolLimit, serverPoolLimit = 128, 16
 
 // sandboxService supplies slots that are sandboxes.
 type sandboxService struct {
+	machine        *Machine
+	protocolName   string
 	options        sandbox.Options
 	network        Network
 	newDestination func(sessionID string) audit.Destination
@@ -37,7 +39,7 @@ type sandboxService struct {
 	hasStartFailed, hasBindFailed atomic.Bool
 }
 
-func startSandboxService(options Options, server *daemon, adapter protocol.Adapter) (service, error) {
+func (m *Machine) startSandboxService(protocolName string, options Options, server *daemon, adapter protocol.Adapter) (service, error) {
 	cache := image.Cache{Directory: options.CacheDirectory, IsPrivileged: sandbox.HasIDRanges()}
 	base, err := openBaseLayer(options.ImagePath, cache)
 	if err != nil {
@@ -45,7 +47,7 @@ func startSandboxService(options Options, server *daemon, adapter protocol.Adapt
 	}
 	base.Preload()
 	s := &sandboxService{options: sandbox.Options{Layers: []*sandbox.Layer{base}, Limits: options.Limits, User: "root", OwnsKernel: options.OwnsKernel}, network: options.Network}
-	s.newDestination = options.NewDestination
+	s.machine, s.protocolName, s.newDestination = m, protocolName, options.NewDestination
 	s.options.Layout, err = layout.New(base.Files)
 	if err != nil {
 		return nil, err
@@ -93,7 +95,7 @@ func (s *sandboxService) startSlot(ctx context.Context, options sandbox.Options)
 	if err != nil {
 		return nil, err
 	}
-	slot := &sandboxSlot{sandbox: box, daemon: s.daemon}
+	slot := s.newSlot(box)
 	box.SetYielding(true)
 	if s.daemon != nil {
 		err = s.daemon.start(ctx, box)
@@ -173,7 +175,13 @@ func (s *sandboxService) close() { s.pool.close() }
 
 type sandboxSlot struct {
 	sandbox *sandbox.Sandbox
-	daemon  *installedDaemon
+	// origin is the service for which the sandbox was started.
+	origin   *sandboxService
+	services serviceList
+	// binding is set by bindIdentity.
+	binding protocol.Binding
+	// users has each loginUser. If one no longer exists, the visit has removed it.
+	users sync.Map
 	// namespace and attachment are nil without Options.Network.
 	namespace    *os.File
 	attachment   Attachment
@@ -181,7 +189,6 @@ type sandboxSlot struct {
 	// hasSession is also set for a restored slot.
 	hasSession atomic.Bool
 	recording  recording
-	logins     loginState
 	recovery   recoveryState
 	closeOnce  sync.Once
 	// bootTime is zero unless the slot has been rebooted.
@@ -208,10 +215,16 @@ func (s *sandboxSlot) bindIdentity(ctx context.Context, binding protocol.Binding
 		}
 		network = sandbox.NetworkHooks{PrepareInterfaces: s.addInterface, PrepareDestination: s.attachment.PrepareDestination}
 	}
-	if err := s.sandbox.Bind(binding, network); err != nil || s.daemon == nil {
-		return err
+	if s.binding = binding; len(binding.Listeners) > 0 {
+		network.PrepareConnection = s.prepareConnection
 	}
-	return s.daemon.bind(ctx, s.sandbox)
+	err := s.sandbox.Bind(binding, network)
+	for _, service := range s.listServices() {
+		if err == nil && service.daemon != nil {
+			err = service.daemon.bind(ctx, s.sandbox)
+		}
+	}
+	return err
 }
 
 func (s *sandboxSlot) addInterface() {

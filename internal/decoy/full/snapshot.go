@@ -73,29 +73,29 @@ func writeSnapshot(ctx context.Context, box *sandbox.Sandbox, server *installedD
 
 // WriteSnapshot implements decoy.SnapshotSlot. A database recovers from the result as from a power loss.
 func (s *sandboxSlot) WriteSnapshot(ctx context.Context, hasSession bool, snapshot io.Writer) (err error) {
-	if s.daemon != nil && s.daemon.resumeScript == "" {
-		return errors.ErrUnsupported
-	}
-	mustStop, err := s.flushServer(ctx)
-	if err != nil {
-		return err
-	}
-	if mustStop && hasSession {
-		return decoy.ErrSlotBusy
-	}
-	if mustStop {
-		if err := s.daemon.stop(ctx, s.sandbox, "KEEPS_CONFIGURATION=true", "LOGIN_USER="+s.daemon.defaultLogin); err != nil {
+	var serverPrograms []string
+	servers := s.listServers()
+	for _, server := range servers {
+		d := server.daemon
+		if serverPrograms = append(serverPrograms, d.program); d.resumeScript == "" {
+			return errors.ErrUnsupported
+		}
+		switch output, flushErr := server.runFlushScript(ctx, d.flushScript); {
+		case flushErr != nil:
+			return flushErr
+		case output != "stop":
+			continue
+		case hasSession:
+			return decoy.ErrSlotBusy
+		}
+		if err := d.stop(ctx, s.sandbox, "KEEPS_CONFIGURATION=true", "LOGIN_USER="+d.defaultLogin); err != nil {
 			return err
 		}
-		defer func() { err = errors.Join(err, s.daemon.resume(ctx, s.sandbox)) }()
+		defer func() { err = errors.Join(err, d.resume(ctx, s.sandbox)) }()
 	}
-	hasDump, err := s.dumpMemory(ctx)
+	hasDump, err := dumpMemory(ctx, servers)
 	if err != nil {
 		return err
-	}
-	var serverPrograms []string
-	if s.daemon != nil {
-		serverPrograms = []string{s.daemon.program}
 	}
 	err = s.sandbox.RunFrozen(serverPrograms, func() (err error) {
 		header := sandboxHeader{IsShutDown: !s.sandbox.IsIdle(ctx), HasDump: hasDump}
@@ -103,7 +103,7 @@ func (s *sandboxSlot) WriteSnapshot(ctx context.Context, hasSession bool, snapsh
 			return err
 		}
 		s.addSlotState(&header)
-		return writeSnapshot(ctx, s.sandbox, s.daemon, header, snapshot)
+		return writeSnapshot(ctx, s.sandbox, s.origin.daemon, header, snapshot)
 	})
 	if errors.Is(err, sandbox.ErrWoken) {
 		return decoy.ErrSnapshotTorn
@@ -111,24 +111,19 @@ func (s *sandboxSlot) WriteSnapshot(ctx context.Context, hasSession bool, snapsh
 	return err
 }
 
-func (s *sandboxSlot) flushServer(ctx context.Context) (mustStop bool, _ error) {
-	if s.daemon == nil {
-		return false, nil
+func dumpMemory(ctx context.Context, servers []*slotService) (hasDump bool, _ error) {
+	for _, server := range servers {
+		output, err := server.runFlushScript(ctx, server.daemon.dumpScript)
+		if err != nil {
+			return false, err
+		}
+		hasDump = hasDump || output == "dumped"
 	}
-	output, err := s.runFlushScript(ctx, s.daemon.flushScript)
-	return output == "stop", err
-}
-
-func (s *sandboxSlot) dumpMemory(ctx context.Context) (hasDump bool, _ error) {
-	if s.daemon == nil {
-		return false, nil
-	}
-	output, err := s.runFlushScript(ctx, s.daemon.dumpScript)
-	return output == "dumped", err
+	return hasDump, nil
 }
 
 // runFlushScript does nothing if scriptName is empty.
-func (s *sandboxSlot) runFlushScript(ctx context.Context, scriptName string) (output string, _ error) {
+func (s *slotService) runFlushScript(ctx context.Context, scriptName string) (output string, _ error) {
 	if scriptName == "" {
 		return "", nil
 	}

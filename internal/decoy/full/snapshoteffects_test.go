@@ -30,7 +30,7 @@ func TestSnapshotAndRestoreReportNoFile(t *testing.T) {
 			machine, binding := startMachine(t, options), newBinding(c.protocol, c.user)
 			slot := acquireSlot(t, machine, binding)
 			runUntracked := func(slot decoy.Slot, query string) string {
-				conn, err := slot.(*sandboxSlot).logIn(t.Context(), binding)
+				conn, err := slot.(*sandboxSlot).listServices()[0].logIn(t.Context(), binding)
 				testenv.RequireNoError(t, err)
 				defer conn.Close()
 				return getDriverConn(conn).queryText(query)

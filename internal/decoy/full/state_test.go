@@ -284,7 +284,7 @@ func TestResetSlotHasNoEarlierExpectation(t *testing.T) {
 	client.expectVerdict(`"/tmp/expected" is missing`)
 	box, err := slot.slot.sandbox.Reset(t.Context())
 	testenv.RequireNoError(t, err)
-	next := &sandboxSlot{sandbox: box}
+	next := slot.service.newSlot(box)
 	testenv.RequireNoError(t, next.bindIdentity(t.Context(), binding))
 	client = openShell(t, next, binding)
 	client.expectOutput("ls /tmp", "")

@@ -8,13 +8,11 @@ import (
 	"io/fs"
 	"time"
 
+	"decoysplice/internal/decoy/hostmodel"
 	"decoysplice/internal/decoy/sandbox"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/mysql"
 )
-
-// serverStartDelay is the time from a host's boot to the start of its database.
-const serverStartDelay = 4217 * time.Millisecond
 
 // identityVariables lists the variables in which a server keeps what it read
 // from its host at its start, which precedes the binding.
@@ -29,7 +27,7 @@ var identityVariables = map[string]func(protocol.Binding) []byte{
 }
 
 func encodeMariaDBStartTime(binding protocol.Binding) []byte {
-	return binary.NativeEndian.AppendUint64(nil, uint64(binding.BootTime.Add(serverStartDelay).Unix()))
+	return binary.NativeEndian.AppendUint64(nil, uint64(binding.BootTime.Add(hostmodel.ServerStartDelay).Unix()))
 }
 
 // encodeLastConnectionID gives the next connection the id that the attacker was sent.
@@ -39,7 +37,7 @@ func encodeLastConnectionID(binding protocol.Binding) []byte {
 }
 
 func encodePostgresStartTime(binding protocol.Binding) []byte {
-	return encodePostgresTime(binding.BootTime.Add(serverStartDelay))
+	return encodePostgresTime(binding.BootTime.Add(hostmodel.ServerStartDelay))
 }
 
 func encodePostgresTime(value time.Time) []byte {

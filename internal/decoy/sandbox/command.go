@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -13,6 +14,8 @@ type Command struct {
 	Script      string
 	Environment []string
 	User        string
+	// Stdin is optional.
+	Stdin *os.File
 }
 
 // Run runs command to completion. Its stdout goes to the file stdout, if that
@@ -29,7 +32,7 @@ func (s *Sandbox) Run(ctx context.Context, command Command, stdout *os.File) err
 	}
 	s.scriptCount.Add(1)
 	defer s.scriptCount.Add(-1)
-	child, err := s.startProcess(s.buildStart(command), [3]int{int(stderr.Fd()), int(stdout.Fd()), int(stderr.Fd())})
+	child, err := s.startProcess(s.buildStart(command), [3]int{int(cmp.Or(command.Stdin, stderr).Fd()), int(stdout.Fd()), int(stderr.Fd())})
 	if err == nil {
 		err = s.waitForSuccess(ctx, child)
 	}
@@ -43,8 +46,11 @@ func (s *Sandbox) Run(ctx context.Context, command Command, stdout *os.File) err
 
 func (s *Sandbox) buildStart(command Command) *control.Start {
 	account := s.resolveAccount(command.User)
+	if command.Stdin == nil {
+		command.Script = "exec </dev/null; " + command.Script
+	}
 	return &control.Start{
-		Arguments:     []string{"bash", "-ec", "exec </dev/null; " + command.Script},
+		Arguments:     []string{"bash", "-ec", command.Script},
 		Environment:   append([]string{"PATH=" + rootSearchPath, "HOME=" + account.Home, "USER=" + account.Name}, command.Environment...),
 		Account:       account,
 		SharesSession: true,

@@ -19,6 +19,8 @@ type NetworkHooks struct {
 	PrepareInterfaces func()
 	// PrepareDestination is as in intercept.Hooks. It also precedes a forwarded connection.
 	PrepareDestination func(transport byte, destination netip.AddrPort)
+	// PrepareConnection is as in intercept.Hooks. It also precedes a forwarded connection.
+	PrepareConnection func(clientName string, destination netip.AddrPort)
 }
 
 // runForward connects to target, the Data of KindForward, and relays the output.
@@ -69,6 +71,7 @@ func (c *channel) connectForward(host string, port uint16) (_ *endpoint, failure
 		return nil, describeErrno(unix.ENETUNREACH)
 	}
 	flow := &control.Dial{Source: netip.AddrPortFrom(source, 0), Target: netip.AddrPortFrom(address, port)}
+	c.session.sandbox.interceptor.PrepareConnection("", flow.Target)
 	c.session.sandbox.interceptor.PrepareDestination(unix.IPPROTO_TCP, flow.Target)
 	reply, err := c.session.sandbox.call(c.session.sandbox.ctx, flow, 1)
 	if err != nil {

@@ -12,7 +12,7 @@ import (
 
 // Recovery is what a sandbox does after a crash of this process.
 type Recovery struct {
-	// Dump runs first, for up to DumpTimeout, unless it has no Script. Intercepted calls other than openat fail meanwhile.
+	// Dump runs first, for up to DumpTimeout, unless it has no Script. Intercepted calls fail meanwhile, except for opening a file or a Unix socket.
 	Dump        Command
 	DumpTimeout time.Duration
 	// ExitTimeout is that of the ShutDown that follows. The files then outlive the crash by up to WaitTimeout.

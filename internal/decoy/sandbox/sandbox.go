@@ -35,7 +35,7 @@ import (
 
 // syntheticProcessLimit bounds the zombies of package layout, which the kernel
 // counts toward the process limit.
-const syntheticProcessLimit = 64
+const syntheticProcessLimit = 80
 
 // Options configures a sandbox.
 type Options struct {
@@ -66,8 +66,7 @@ type instance struct {
 	group         cgroup.Group
 	interceptor   intercept.Handler
 	procFiles     procfiles.Registration
-	// sshdSockets holds the inodes of the listeners on port 22.
-	sshdSockets []uint64
+	imitations    imitations
 	// guestContext ends when the guest has exited.
 	guestContext context.Context
 	// schedulingMutex orders the changes of isYielding.
@@ -101,7 +100,7 @@ type Sandbox struct {
 	isReplacement bool
 	bindTime      time.Time
 	identityFiles []control.File
-	// sessionCount counts the calls of AddState.
+	// sessionCount counts the calls of newDeltaBatch.
 	sessionCount  atomic.Int64
 	appliedDeltas appliedDeltas
 	// checkTime is the end of the latest state check, which sets the times of files, in Unix nanoseconds.
@@ -264,10 +263,16 @@ func (s *Sandbox) Bind(binding protocol.Binding, network NetworkHooks) error {
 	s.interceptor.NoteHostname(binding.Hostname)
 	s.procFiles.Bind(binding, s.hostID, s.options.Layout.GetFileTime(binding))
 	s.interceptor.Bind(binding)
-	addProcesses := func() { s.addSyntheticProcesses(hostmodel.NewHost(binding)) }
+	var openListeners func()
+	if len(binding.Listeners) > 0 {
+		openListeners = func() { s.openListeners(binding) }
+	}
+	addProcesses := func() { s.addSyntheticProcesses(binding) }
 	s.interceptor.SetHooks(intercept.Hooks{
 		PrepareNetwork:     network.PrepareInterfaces,
 		PrepareDestination: network.PrepareDestination,
+		PrepareListeners:   openListeners,
+		PrepareConnection:  network.PrepareConnection,
 		PrepareProcesses:   addProcesses,
 		UpdateProcesses:    addProcesses,
 		ReadKernelLog:      func() string { return layout.FormatKernelLog(binding) },
@@ -316,8 +321,9 @@ func (s *Sandbox) setHostname(ctx context.Context, name string) error {
 }
 
 // addSyntheticProcesses runs on demand, because each costs a task and a mount.
-func (s *Sandbox) addSyntheticProcesses(host hostmodel.Host) {
-	_, err := s.call(s.ctx, &control.AddProcesses{Files: s.options.Layout.ListProcesses(host, s.sshdSockets)}, 0)
+func (s *Sandbox) addSyntheticProcesses(binding protocol.Binding) {
+	s.interceptor.PrepareListeners()
+	_, err := s.call(s.ctx, &control.AddProcesses{Files: s.options.Layout.ListProcesses(hostmodel.NewHost(binding), s.describeImitations(binding))}, 0)
 	if errors.As(err, new(requestError)) {
 		slog.Warn("slot has an incomplete process table", "error", err)
 	}

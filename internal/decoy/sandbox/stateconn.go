@@ -37,14 +37,16 @@ type stateConn struct {
 //
 // The first session of a new sandbox is told all changes in it, so each one that it does not expect is a difference.
 func (s *Sandbox) AddState(conn protocol.Conn, binding protocol.Binding, addAccount func(user string)) protocol.Conn {
-	number := int(s.sessionCount.Add(1))
-	c := &stateConn{Conn: conn, needsBaseline: number == 1 && !s.isRestored, barrierAnswered: make(chan struct{}, 1), verdicts: make(chan protocol.Message, 1)}
-	c.state = sessionState{
-		sandbox: s, addAccount: addAccount, directories: map[uint32]string{},
-		batch: control.TakeDeltas{SessionNumber: number, Host: binding.Source.Addr().Unmap().String()},
-	}
+	batch := s.newDeltaBatch(binding)
+	c := &stateConn{Conn: conn, needsBaseline: batch.SessionNumber == 1 && !s.isRestored, barrierAnswered: make(chan struct{}, 1), verdicts: make(chan protocol.Message, 1)}
+	c.state = sessionState{sandbox: s, addAccount: addAccount, directories: map[uint32]string{}, batch: batch}
 	c.state.ctx, c.cancel = context.WithCancelCause(context.Background())
 	return c
+}
+
+// newDeltaBatch numbers a new session.
+func (s *Sandbox) newDeltaBatch(binding protocol.Binding) control.TakeDeltas {
+	return control.TakeDeltas{SessionNumber: int(s.sessionCount.Add(1)), Host: binding.Source.Addr().Unmap().String()}
 }
 
 func (c *stateConn) Write(inputs ...protocol.Message) error {

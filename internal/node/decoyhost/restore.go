@@ -62,8 +62,8 @@ func (s *suspendableSlot) restoreSnapshot(ctx context.Context, snapshot io.Reade
 	defer cancel()
 	return decodeArchive(snapshot, func(header archiveHeader, snapshot *bufio.Reader) error {
 		requested, binding := s.header.Binding, header.Binding
-		if binding.Protocol != requested.Protocol {
-			return fmt.Errorf("the snapshot has the protocol %.32q, expected %q", binding.Protocol, requested.Protocol)
+		if binding.GetVisitProtocol() != requested.GetVisitProtocol() {
+			return fmt.Errorf("the snapshot has the protocol %.32q, expected %q", binding.GetVisitProtocol(), requested.GetVisitProtocol())
 		}
 		binding.SessionID, binding.Leg, binding.Source, binding.Target = requested.SessionID, requested.Leg, requested.Source, requested.Target
 		resident, err := s.machine.RestoreSnapshot(ctx, binding, snapshot)

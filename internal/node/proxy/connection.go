@@ -159,6 +159,7 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 
 	defer c.flushPlaintext()
 	defer c.countDeparture()
+	c.bindListeners()
 	c.joinVisit()
 	defer c.leaveVisit()
 	c.isDormant.Store(c.startsDormant())

@@ -115,7 +115,7 @@ func (r *relay) createMachineLocked() {
 		Policy:             r.policy,
 		Transcript:         r.transcript,
 		Returning:          c.visit.lease != nil,
-		HasDeltas:          c.getDescriptor().HasDeltas,
+		HasDeltas:          c.getDescriptor().HasDeltas || c.binding.SharesSlot(),
 		VisitTimeout:       c.getVisitTimeout(),
 		Retention:          c.sharesMachine(),
 		Visit:              (*effects)(r),

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"regexp"
 	"slices"
+	"sync"
 	"time"
 
 	"decoysplice/internal/base/snapshot"
@@ -34,6 +35,8 @@ type settings struct {
 	nodes map[string]config.Node
 	// readOnlyPatterns has the generic protocols with a read_only setting.
 	readOnlyPatterns map[string]*regexp.Regexp
+	// slotSupport has the results of servesInOneSlot.
+	slotSupport *sync.Map
 }
 
 // profile is a persona with the latencies that have been observed for it.
@@ -47,7 +50,7 @@ type profile struct {
 func loadSettings(state control.State, previous *settings) (*settings, error) {
 	deployment := state.Deployment
 	loaded := &settings{deployment: deployment, adapters: adapters.New(deployment.Protocols), profiles: map[string]profile{}}
-	loaded.allowsReservation = allowsReservation(deployment)
+	loaded.allowsReservation, loaded.slotSupport = allowsReservation(deployment), &sync.Map{}
 	loaded.externalDecoys = map[string]bool{}
 	for _, host := range deployment.ListDecoyHosts() {
 		if host.External != nil && host.IsSingleSlot() {

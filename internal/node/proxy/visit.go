@@ -26,6 +26,10 @@ const slotListDelay = 2 * time.Second
 // guards the fields that are neither atomic nor immutable.
 type visitState struct {
 	member *visit.Member // nil if the connection is its own visit
+	// commonProtocol names the visit of the address's slot, if that is another protocol. member is then nil until
+	// joinCommonVisit. protocolMember is in the visit of the session's own protocol, which keeps its password guesses.
+	commonProtocol string
+	protocolMember *visit.Member
 	// ctx ends with the session, which may outlive its socket.
 	ctx                   context.Context
 	cancel                context.CancelFunc
@@ -98,21 +102,27 @@ func (c *connection) sharesMachine() bool {
 // joinVisit contacts the visit's owners without waiting for them.
 func (c *connection) joinVisit() {
 	c.visit.ctx, c.visit.cancel = context.WithCancel(context.Background())
-	if c.sharesMachine() {
-		c.visit.member = c.server.visits.Join(c.binding, func(member *visit.Member) {
-			if member.GetStatus().HasSlot() {
-				c.wakeRenewer(member)
-			}
-			c.handleVisitChange()
-		})
+	if c.sharesMachine() && c.visit.commonProtocol == "" {
+		c.joinOwners()
 	}
+}
+
+func (c *connection) joinOwners() {
+	c.visit.member = c.server.visits.Join(c.binding, func(member *visit.Member) {
+		if member.GetStatus().HasSlot() {
+			c.wakeRenewer(member)
+		}
+		c.handleVisitChange()
+	})
 }
 
 // leaveVisit keeps the token of a session that has moved until its successor has
 // had the time to take it. A waiting login would otherwise get it in between.
 func (c *connection) leaveVisit() {
 	const successorTimeout = 10 * time.Second
-	c.visit.cancel()
+	if c.visit.cancel(); c.visit.protocolMember != nil {
+		c.visit.protocolMember.Leave()
+	}
 	switch member := c.visit.member; {
 	case member == nil:
 	case c.hasMoved.Load() && !member.GetStatus().IsFenced:
@@ -126,6 +136,7 @@ func (c *connection) leaveVisit() {
 // enterVisit follows the login. It opens a lease in the visit's slot, or else
 // acquires the token that lets the session start on the cheap tier.
 func (c *connection) enterVisit() error {
+	c.joinCommonVisit()
 	for c.sharesMachine() && c.visit.loginErr == nil {
 		state, err := c.waitForTurn()
 		if err != nil {

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -20,7 +21,7 @@ func (c *connection) ChoosePassword(user, password string) (isAccepted bool) {
 		return false
 	}
 	switch {
-	case c.visit.member != nil:
+	case c.visit.member != nil, c.visit.protocolMember != nil:
 	case c.settings.deployment.ReturnTTL > 0: // SMTP needs its visit only for this.
 		c.visit.member = c.server.visits.Join(c.binding, func(*visit.Member) {})
 	default:
@@ -28,12 +29,13 @@ func (c *connection) ChoosePassword(user, password string) (isAccepted bool) {
 	}
 	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
 	defer cancel()
-	if _, _, err := c.visit.member.ReadState(ctx); err != nil {
+	member := cmp.Or(c.visit.protocolMember, c.visit.member)
+	if _, _, err := member.ReadState(ctx); err != nil {
 		c.reportVisitRefusal(err)
 		c.refuseLogin(err)
 		return false
 	}
-	return c.visit.member.TryPassword(ctx, user, password, account.Attempt)
+	return member.TryPassword(ctx, user, password, account.Attempt)
 }
 
 // refuseLogin closes the connection before its client gets a verdict, as a crash would.
@@ -44,6 +46,7 @@ func (c *connection) refuseLogin(cause error) {
 
 // QueryAccount implements protocol.Authenticator.
 func (c *connection) QueryAccount(query protocol.AccountQuery) (account protocol.StoredAccount) {
+	c.joinCommonVisit()
 	// The second query waits for a host whose fault has interrupted the first.
 	canRepeat := c.binding.Protocol == shell.Protocol
 	for mustWait := false; c.sharesMachine() && c.visit.loginErr == nil; mustWait = true {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"unicode"
 
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/emulator/sql"
 	"decoysplice/internal/decoy/emulator/undo"
 	"decoysplice/internal/protocol"
@@ -40,6 +41,7 @@ var errOutOfResources = mysql.ServerError{Code: 1041, State: "HY000", Message: "
 var emptyStatementPattern = regexp.MustCompile(`^\s*;|;\s*(?:;|--|/\*)`)
 
 type session struct {
+	decoy.ForeignFiles
 	*emulator
 	mysql.SessionOptions
 	binding    protocol.Binding

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/emulator/sql"
 	"decoysplice/internal/decoy/emulator/undo"
 	"decoysplice/internal/protocol"
@@ -37,6 +38,7 @@ type transaction struct {
 }
 
 type session struct {
+	decoy.ForeignFiles
 	*emulator
 	login          protocol.Login
 	source, target netip.AddrPort

@@ -37,6 +37,13 @@ var ignoredPath = regexp.MustCompile(`^/(run/(utmp|sshd\.pid|motd\.dynamic(\.new
 	`dev/shm/PostgreSQL\.\d+|run/postgresql/(\.s\.PGSQL\.\d+\.lock|\d+-main\.pid)|` +
 	`var/lib/postgresql/\d+/main/((base|global|pg_\w+)/.*|postmaster\.(pid|opts))|var/lib/mysql/((ib|aria_log|ddl_recovery)[^/]*|.*\.(ibd|frm|opt|M[AY][DI])))$`)
 
+// serverPath matches what the late start of a server writes.
+var serverPath = regexp.MustCompile(`^/((var/lib/(postgresql|mysql)|run/mysqld|etc/(ssh|pam\.d))/|tmp/#\d+$)`)
+
+func (r *Recorder) isServerFile(filePath string, status *unix.Statx_t) bool {
+	return ignoredPath.MatchString(filePath) || serverPath.MatchString(filePath) && r.options.IsDeltaTime(convertTime(status.Ctime))
+}
+
 // fileVersion is a file whose content has been read, unless change has an Omission.
 type fileVersion struct {
 	change     event.FileChange
@@ -59,7 +66,7 @@ func (r *Recorder) addWrite(file *os.File, status *unix.Statx_t, processID int) 
 	if isReplay && r.options.IsReplacement {
 		r.replayedTime.Store(convertTime(status.Ctime).UnixNano())
 	}
-	isRelevant := !isReplay && status.Mode&unix.S_IFMT == unix.S_IFREG && !ignoredPath.MatchString(r.getPath(file))
+	isRelevant := !isReplay && status.Mode&unix.S_IFMT == unix.S_IFREG && !r.isServerFile(r.getPath(file), status)
 	var written writtenFile
 	if isRelevant {
 		written = r.attributeWrite(file, processID)

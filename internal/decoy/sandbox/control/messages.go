@@ -41,6 +41,7 @@ const (
 	codeCheckFiles
 	codeSnapshot
 	codeCheckIdle
+	codeRemoveProcesses
 )
 
 var requestConstructors = [...]func() Request{
@@ -69,6 +70,7 @@ var requestConstructors = [...]func() Request{
 	codeCheckFiles:       func() Request { return new(CheckFiles) },
 	codeSnapshot:         func() Request { return new(Snapshot) },
 	codeCheckIdle:        func() Request { return new(CheckIdle) },
+	codeRemoveProcesses:  func() Request { return new(RemoveProcesses) },
 }
 
 // Launch is the only request to a launcher. It carries the control socket of the
@@ -220,6 +222,14 @@ func (*ReadKernelState) listFields() (requestCode, []any) { return codeReadKerne
 type AddProcesses struct{ Files []File }
 
 func (r *AddProcesses) listFields() (requestCode, []any) { return codeAddProcesses, []any{&r.Files} }
+
+// RemoveProcesses removes the synthetic processes from FirstPID to LastPID. The next program's first child
+// then gets FirstPID. It is answered with the previous last PID in Reply.PID.
+type RemoveProcesses struct{ FirstPID, LastPID int }
+
+func (r *RemoveProcesses) listFields() (requestCode, []any) {
+	return codeRemoveProcesses, []any{&r.FirstPID, &r.LastPID}
+}
 
 // SetHostname makes the system call for which programs lack the capability.
 type SetHostname struct{ Name string }

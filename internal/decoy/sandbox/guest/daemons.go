@@ -23,11 +23,25 @@ func (g *guest) removeStoppedDaemons(files []control.File) (stoppedPIDs map[int]
 		if name, isCgroup := strings.CutSuffix(file.Path, "/cgroup"); isCgroup && isUnitStopped(path.Base(strings.TrimSpace(file.Content))) {
 			pid, _ := strconv.Atoi(name)
 			stoppedPIDs[pid] = true
-			_, _ = unix.Wait4(pid, nil, unix.WNOHANG|unix.WCLONE, nil) // It fails for a program, or if the zombie is gone.
+			reapZombie(pid)
 		}
 	}
 	if isUnitStopped(cronUnit) {
 		g.cron.stopDaemon()
 	}
 	return stoppedPIDs
+}
+
+func reapZombie(pid int) {
+	_, _ = unix.Wait4(pid, nil, unix.WNOHANG|unix.WCLONE, nil) // It fails for a program, or if the zombie is gone.
+}
+
+// removeProcesses answers control.RemoveProcesses.
+func (g *guest) removeProcesses(request *control.RemoveProcesses) (previousLastPID int) {
+	for pid := request.FirstPID; pid <= request.LastPID; pid++ {
+		reapZombie(pid)
+	}
+	previousLastPID = g.kernel.readLastPID()
+	g.kernel.setLastPID(request.FirstPID - 2)
+	return previousLastPID
 }

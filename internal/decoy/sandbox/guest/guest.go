@@ -115,6 +115,8 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 		reply.Text, err = g.kernel.readHostname()
 	case *control.AddProcesses:
 		err = g.addProcesses(request.Files)
+	case *control.RemoveProcesses:
+		reply.PID = g.removeProcesses(request)
 	case *control.SetHostname:
 		err = setHostname(request.Name)
 	case *control.OpenUpperLayer:

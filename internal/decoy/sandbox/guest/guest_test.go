@@ -25,6 +25,7 @@ func TestSeccompFilter(t *testing.T) {
 		"fork":                {native, unix.SYS_CLONE, uint32(unix.SIGCHLD), allow},
 		"IPv6 socket":         {native, unix.SYS_SOCKET, unix.AF_INET6, intercept},
 		"Unix socket pair":    {native, unix.SYS_SOCKETPAIR, unix.AF_UNIX, allow},
+		"Unix socket":         {native, unix.SYS_SOCKET, unix.AF_UNIX, allow},
 		"netlink socket":      {native, unix.SYS_SOCKET, unix.AF_NETLINK, intercept},
 		"open for reading":    {native, unix.SYS_OPENAT, 0, allow},
 		"32-bit ABI":          {unix.AUDIT_ARCH_I386, unix.SYS_READ, 0, deny(unix.ENOSYS)},

@@ -164,7 +164,10 @@ func buildSeccompFilter(architecture, interceptAction uint32, ownsKernel bool) [
 		jump(unix.BPF_JEQ, unix.SYS_SETHOSTNAME, 0, 4),
 		load(firstArgumentOffset+2*argumentSize), jump(unix.BPF_JEQ, exemptionMark, 1, 0), intercept, allow,
 		jump(unix.BPF_JEQ, unix.SYS_SOCKET, 2, 0), jump(unix.BPF_JEQ, unix.SYS_SOCKETPAIR, 1, 0), allow,
-		load(firstArgumentOffset), jump(unix.BPF_JEQ, unix.AF_UNIX, 0, 1), allow)
+		// Database clients pass no flags, unlike the C library.
+		load(firstArgumentOffset), jump(unix.BPF_JEQ, unix.AF_UNIX, 0, 6),
+		load(numberOffset), jump(unix.BPF_JEQ, unix.SYS_SOCKET, 0, 3),
+		load(firstArgumentOffset+argumentSize), jump(unix.BPF_JEQ, unix.SOCK_STREAM, 0, 1), intercept, allow)
 	for _, family := range interceptedSocketFamilies {
 		filter = append(filter, jump(unix.BPF_JEQ, family, 0, 1), intercept)
 	}

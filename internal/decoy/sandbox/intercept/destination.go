@@ -30,12 +30,25 @@ func (h *Handler) prepareDestination(caller *process, call notification) {
 	}
 	destination := parseSocketAddress(caller.readMemory(int64(call.Arguments[addressIndex]), unix.SizeofSockaddrInet6))
 	transport := caller.getTransport(uint32(call.Arguments[0]))
+	if destination.IsValid() && transport == unix.IPPROTO_TCP {
+		h.PrepareConnection("", destination)
+	}
 	// The address of sendto(2) opens a TCP connection only with MSG_FASTOPEN.
 	if call.Number == unix.SYS_SENDTO && transport == unix.IPPROTO_TCP && call.Arguments[3]&unix.MSG_FASTOPEN == 0 {
 		return
 	}
 	if destination.IsValid() && transport != 0 {
 		h.PrepareDestination(transport, destination)
+	}
+}
+
+// PrepareConnection runs the hook of that name, if there is one.
+func (h *Handler) PrepareConnection(clientName string, destination netip.AddrPort) {
+	h.networkMutex.Lock()
+	prepare := h.hooks.PrepareConnection
+	h.networkMutex.Unlock()
+	if prepare != nil {
+		prepare(clientName, destination)
 	}
 }
 

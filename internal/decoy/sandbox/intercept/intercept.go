@@ -37,6 +37,11 @@ type Hooks struct {
 	// PrepareNetwork runs once, before the first program that may inspect the network
 	// configuration, and PrepareProcesses before the first that may inspect processes.
 	PrepareNetwork, PrepareProcesses func()
+	// PrepareListeners runs once, before the first program that may use or list a port. Like PrepareNetwork, it must not wait for the guest.
+	PrepareListeners func()
+	// PrepareConnection runs before a program connects to a TCP destination, or else before clientName opens a Unix socket without flags.
+	// Its calls are concurrent, and can follow SetHooks.
+	PrepareConnection func(clientName string, destination netip.AddrPort)
 	// UpdateProcesses runs whenever systemctl lists /proc, as it does after it has started or stopped a unit.
 	UpdateProcesses func()
 	SetHostname     func(name string) error
@@ -118,11 +123,18 @@ func (h *Handler) inspectCommand(command string) {
 	hasWord := func(word string) bool { return strings.Contains(command, word) }
 	if slices.ContainsFunc([]string{"/net", "netstat", "route", "arp"}, hasWord) {
 		h.runOnce(&h.networkMutex, &h.hooks.PrepareNetwork)
+		h.PrepareListeners()
 	}
 	if slices.ContainsFunc(processWords, hasWord) && processReference.MatchString(command) {
-		h.runOnce(&h.hookMutex, &h.hooks.PrepareProcesses)
+		h.PrepareProcesses()
 	}
 }
+
+// PrepareListeners runs the hook of that name, unless it has run.
+func (h *Handler) PrepareListeners() { h.runOnce(&h.networkMutex, &h.hooks.PrepareListeners) }
+
+// PrepareProcesses runs the hook of that name, unless it has run.
+func (h *Handler) PrepareProcesses() { h.runOnce(&h.hookMutex, &h.hooks.PrepareProcesses) }
 
 func (h *Handler) runOnce(mutex *sync.Mutex, hook *func()) {
 	mutex.Lock()
@@ -215,7 +227,11 @@ func (h *Handler) answerNotification(raw syscall.RawConn, listener uintptr) {
 func (h *Handler) decideCall(call notification, isPending func() bool) response {
 	switch call.Number {
 	case unix.SYS_SOCKET, unix.SYS_SOCKETPAIR:
+		if call.Arguments[0] == unix.AF_UNIX {
+			break
+		}
 		h.hasLastingState.Store(true)
+		h.PrepareListeners()
 		// ifconfig and route send their ioctl requests through a UDP socket without flags.
 		// PAM and the account tools open an audit socket, which shows no interface.
 		if family := call.Arguments[0]; family == unix.AF_NETLINK && call.Arguments[2] != unix.NETLINK_AUDIT || family == unix.AF_INET && call.Arguments[1] == unix.SOCK_DGRAM {
@@ -251,6 +267,8 @@ func (h *Handler) decideCall(call notification, isPending func() bool) response 
 		return h.reportSystemName(caller, call.Arguments)
 	case call.Number == unix.SYS_CONNECT || call.Number == unix.SYS_SENDTO:
 		h.prepareDestination(caller, call)
+	case call.Number == unix.SYS_SOCKET:
+		h.PrepareConnection(caller.getName(), netip.AddrPort{})
 	case call.Number == unix.SYS_STATX:
 		return h.answerStatx(caller, call.Arguments)
 	case call.Number == unix.SYS_STATFS:
@@ -262,7 +280,7 @@ func (h *Handler) decideCall(call notification, isPending func() bool) response 
 	case call.Number == unix.SYS_OPENAT && call.Arguments[2]&unix.O_DIRECTORY != 0:
 		// w lists /proc, but shows only the processes of terminals.
 		if path.Clean(caller.readPath(call.Arguments[1])) == "/proc" && caller.getName() != "w" {
-			h.runOnce(&h.hookMutex, &h.hooks.PrepareProcesses)
+			h.PrepareProcesses()
 			if caller.getName() == "systemctl" {
 				h.updateProcesses()
 			}

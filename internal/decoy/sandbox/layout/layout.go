@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 	"time"
 
@@ -150,10 +151,12 @@ func DerivePasswordHash(binding protocol.Binding) string {
 	return fmt.Sprintf("$y$j9T$%s/$%s%d", text[:21], text[21:63], digest[63]%10)
 }
 
+var serverUnits = map[string]string{"mysql": "mariadb.service", "postgres": "postgresql.service", "smtp": "postfix.service"}
+
 // ListIdentityFiles returns the regular files that each binding creates.
 func (l *Layout) ListIdentityFiles(binding protocol.Binding) []control.File {
 	host := hostmodel.NewHost(binding)
-	return []control.File{
+	files := []control.File{
 		newFile("/etc/hostname", 0o644, installDelay, binding.Hostname+"\n"),
 		newFile("/etc/hosts", 0o644, installDelay, fmt.Sprintf(hostsFormat, binding.Hostname)),
 		newFile("/etc/machine-id", 0o444, installDelay, host.GetMachineID()+"\n"),
@@ -168,4 +171,10 @@ func (l *Layout) ListIdentityFiles(binding protocol.Binding) []control.File {
 		{Path: "/var/log/wtmp", Mode: unix.S_IFREG | 0o664, GID: utmpGID, Delay: startDelay, Content: EncodeBootRecords(binding) + encodePastLogins(binding)},
 		newFile(control.BootIDPath, 0o444, 0, host.GetBootID()+"\n"),
 	}
+	for protocolName, unit := range serverUnits {
+		if slices.ContainsFunc(binding.Listeners, func(listener protocol.Listener) bool { return listener.Protocol == protocolName }) {
+			files = append(files, newFile("/run/systemd/units/"+unit, 0o644, startDelay, "0\n")) // systemctl then reports it as active.
+		}
+	}
+	return files
 }

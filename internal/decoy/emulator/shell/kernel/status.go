@@ -8,6 +8,7 @@ import (
 
 	"decoysplice/internal/decoy/emulator/shell/profile"
 	"decoysplice/internal/decoy/emulator/shell/text"
+	"decoysplice/internal/decoy/hostmodel"
 )
 
 // ProcessStatus is what /proc shows about a daemon or a session's process.
@@ -26,6 +27,7 @@ func (p *Process) ListProcessStatuses() []ProcessStatus {
 	for _, daemon := range p.Profile.ListDaemons(p.Identity.Host) {
 		statuses = append(statuses, ProcessStatus{daemon, text.New(daemon.CommandLine)})
 	}
+	statuses = p.addServerProcesses(statuses)
 	serverPID := 1
 	servers := p.listServers()
 	for index, server := range servers {
@@ -44,6 +46,22 @@ func (p *Process) ListProcessStatuses() []ProcessStatus {
 	if jobs := p.listForeignJobs(); len(jobs) > 0 {
 		statuses = append(statuses, jobs...)
 		slices.SortStableFunc(statuses, func(a, b ProcessStatus) int { return a.PID - b.PID })
+	}
+	return statuses
+}
+
+// addServerProcesses inserts the processes behind the other ports of the address.
+func (s *System) addServerProcesses(statuses []ProcessStatus) []ProcessStatus {
+	for _, process := range s.Identity.ListServerProcesses(s.Binding.Listeners) {
+		daemon := profile.Daemon{
+			PID: process.PID, ParentPID: process.ParentPID, VirtualKiB: process.VirtualKiB, ResidentKiB: process.ResidentKiB,
+			Terminal: "?", State: process.State, StartDelay: hostmodel.ServerStartDelay, Name: process.Name, CommandLine: process.CommandLine,
+		}
+		if index := slices.IndexFunc(s.Profile.Accounts, func(account profile.Account) bool { return account.Name == process.User }); index >= 0 {
+			daemon.UID = s.Profile.Accounts[index].UID
+		}
+		index, _ := slices.BinarySearchFunc(statuses, daemon.PID, func(status ProcessStatus, pid int) int { return status.PID - pid })
+		statuses = slices.Insert(statuses, index, ProcessStatus{daemon, text.New(daemon.CommandLine)})
 	}
 	return statuses
 }

@@ -8,6 +8,7 @@ import (
 	"crypto/sha1"
 	"os"
 	"path"
+	"regexp"
 	"strings"
 
 	"decoysplice/internal/decoy/emulator/shell/kernel"
@@ -117,6 +118,9 @@ func PrintRecordedReply(p *kernel.Process, arguments []text.Text) (status int, i
 	if !isRecorded || strings.Count(commandLine, " ") != len(arguments)-1 {
 		return 0, false
 	}
+	if len(p.Binding.Listeners) > 0 && serviceListing.MatchString(commandLine) {
+		return 0, false
+	}
 	namesProgram := strings.Contains(reply.Output.Data, name+":") || strings.Contains(reply.Output.Data, "Usage: "+name)
 	p.RequireSupport(arguments[0].Data == name || !namesProgram)
 	p.RequireSupport(p.Terminal == nil || reply.IsSameOnTerminal && p.Terminal.ColumnCount >= profile.TerminalWidth || !p.IsTerminal(kernel.Stdout))
@@ -210,3 +214,6 @@ func (c *invocation) acceptInput(name text.Text, input kernel.File) bool {
 func (c *invocation) reportFileError(name text.Text, err error) {
 	c.failWithError(1, err, "%s", c.quoteIfNeeded(name))
 }
+
+// serviceListing matches the recorded commands whose replies depend on the services of the address.
+var serviceListing = regexp.MustCompile(`^(ss |netstat -\w*l|systemctl list-units)`)

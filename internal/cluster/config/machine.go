@@ -1,0 +1,58 @@
+package config
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"decoysplice/internal/protocol"
+)
+
+// slotProtocols are those that one sandbox can serve together. The first that an address has names its visits.
+var slotProtocols = []string{"ssh", "postgres", "mysql"}
+
+// listenerLimit bounds the ports that a slot shows.
+const listenerLimit = 32
+
+// ListListeners returns the ports of address in ascending order, or nil if they have only one protocol.
+func (d *Deployment) ListListeners(address netip.Addr) (listeners []protocol.Listener) {
+	for _, service := range d.Services {
+		if service.Addresses.Contains(address) {
+			for port, name := range service.Ports {
+				listeners = append(listeners, protocol.Listener{Port: port, Protocol: name})
+			}
+		}
+	}
+	if !slices.ContainsFunc(listeners, func(listener protocol.Listener) bool { return listener.Protocol != listeners[0].Protocol }) {
+		return nil
+	}
+	slices.SortFunc(listeners, func(a, b protocol.Listener) int { return cmp.Compare(a.Port, b.Port) })
+	return listeners[:min(len(listeners), listenerLimit)]
+}
+
+// ListSlotProtocols returns the protocols of listeners that one sandbox can serve together. The first names their visit.
+func (d *Deployment) ListSlotProtocols(listeners []protocol.Listener) []string {
+	return slices.DeleteFunc(slices.Clone(slotProtocols), func(name string) bool {
+		return !slices.ContainsFunc(listeners, func(listener protocol.Listener) bool { return d.GetDecoyProtocol(listener.Protocol) == name })
+	})
+}
+
+// ServesInOneSlot reports whether each decoy of personaName that serves one of protocolNames is a
+// bundled emulator, or a machine with slots that serves all of them.
+func (d *Deployment) ServesInOneSlot(personaName string, protocolNames []string) bool {
+	for _, host := range d.ListDecoyHosts() {
+		for _, member := range host.Decoys {
+			servedCount := 0
+			for _, name := range protocolNames {
+				if member.Persona == personaName && host.ServesProtocol(member, name) {
+					servedCount++
+				}
+			}
+			lacksProtocol := member.Tier == protocol.Full && servedCount < len(protocolNames)
+			if servedCount > 0 && (host.External != nil || host.IsSingleSlot() || lacksProtocol) {
+				return false
+			}
+		}
+	}
+	return true
+}

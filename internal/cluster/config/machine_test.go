@@ -1,0 +1,51 @@
+package config
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"decoysplice/internal/protocol"
+)
+
+func TestOnlyAnAddressWithSeveralProtocolsHasListeners(t *testing.T) {
+	first, second := netip.MustParseAddr("203.0.113.1"), netip.MustParseAddr("203.0.113.2")
+	deployment := Deployment{Services: []Service{
+		{Addresses: AddressRange{first, second}, Ports: map[uint16]string{2222: "ssh", 22: "ssh"}},
+		{Addresses: AddressRange{second, second}, Ports: map[uint16]string{5432: "postgres", 25: "smtp"}},
+	}}
+	if listeners := deployment.ListListeners(first); listeners != nil {
+		t.Errorf("%s has the listeners %v, expected none", first, listeners)
+	}
+	expected := []protocol.Listener{{Port: 22, Protocol: "ssh"}, {Port: 25, Protocol: "smtp"}, {Port: 2222, Protocol: "ssh"}, {Port: 5432, Protocol: "postgres"}}
+	if listeners := deployment.ListListeners(second); !slices.Equal(listeners, expected) {
+		t.Errorf("%s has the listeners %v, expected %v", second, listeners, expected)
+	}
+	if names := deployment.ListSlotProtocols(expected); !slices.Equal(names, []string{"ssh", "postgres"}) {
+		t.Errorf("the slot has the protocols %q, expected ssh and postgres", names)
+	}
+}
+
+func TestProtocolsShareASlotOnlyIfEachDecoyCan(t *testing.T) {
+	newHost := func(tier protocol.Tier, personaName string, protocolNames ...string) DecoyHost {
+		return DecoyHost{Decoys: []Decoy{{Tier: tier, Persona: personaName, Protocols: protocolNames}}}
+	}
+	whole, external := newHost(protocol.Full, "web"), newHost(protocol.Cheap, "web")
+	whole.VM, external.External = &VM{Whole: true}, &External{Services: map[string]ExternalService{"ssh": {}}}
+	for name, test := range map[string]struct {
+		host     DecoyHost
+		expected bool
+	}{
+		"an emulator of one protocol": {newHost(protocol.Cheap, "web", "ssh"), true},
+		"a machine of neither":        {newHost(protocol.Full, "web", "smtp"), true},
+		"another persona's machine":   {newHost(protocol.Full, "mail", "ssh"), true},
+		"a machine of one protocol":   {newHost(protocol.Full, "web", "ssh"), false},
+		"a whole machine":             {whole, false},
+		"a third-party emulator":      {external, false},
+	} {
+		deployment := Deployment{Agents: []Agent{{Hosts: []DecoyHost{newHost(protocol.Full, "web"), test.host}}}}
+		if actual := deployment.ServesInOneSlot("web", []string{"ssh", "postgres"}); actual != test.expected {
+			t.Errorf("ServesInOneSlot is %t with %s, expected %t", actual, name, test.expected)
+		}
+	}
+}

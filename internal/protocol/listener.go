@@ -1,0 +1,16 @@
+package protocol
+
+import "cmp"
+
+// Listener is an open port of a public address.
+type Listener struct {
+	Port uint16 `json:"port"`
+	// Protocol is the name that the deployment file gives the port.
+	Protocol string `json:"protocol"`
+}
+
+// GetVisitProtocol returns the protocol that names the session's visit.
+func (b Binding) GetVisitProtocol() string { return cmp.Or(b.VisitProtocol, b.Protocol) }
+
+// SharesSlot reports whether the session's slot also serves other protocols of its address.
+func (b Binding) SharesSlot() bool { return b.VisitProtocol != "" }

@@ -1,0 +1,41 @@
+# One machine behind an address
+
+## Problem
+
+A visit was keyed by protocol, and a slot ran one server. A file from `COPY ... TO '/tmp/pg.txt'` was missing over SSH, a key that a
+database wrote did not log in, and `ss` and `ps` showed no database where nmap showed two.
+
+## The key
+
+`visit.Key` keeps its three fields, so `visits.db` and the names of blobs are unchanged. The protocols that one sandbox can serve use the
+name of the first that the address has: `ssh`, `postgres`, `mysql`. Dropping the field was rejected: it would rename every stored visit,
+and Modbus deltas and the transcripts of third-party decoys would share a log with files.
+
+A database visit from before the upgrade, or from before SSH was added to its address, is under its own protocol. Two slots cannot be
+merged, so such a connection reads that record first, and stays there if it has a slot. That costs one round trip at its login.
+The same record keeps its password guesses, since a role and a Unix account can have one name.
+
+A database's emulator confirms no write, and no reply of it depends on a file that a shell's emulator can write. It therefore ignores the
+log's deltas, and its slot applies them. The state machine needed no change.
+
+## The slot
+
+| Option | Assessment |
+|---|---|
+| A warm pool for each set of servers | Simplest. Every speculative replay at such an address would cost two server starts, about 200 ms of CPU in place of 4.6, and could not be reset. Not built. |
+| Start all servers at the handoff | The same cost for each escalation, although most never touch a database. Not built. |
+| **Take the slot from the pool of the first protocol, imitate the other servers, and start each at its first use** | A shell's replay costs what it did. |
+
+A late server gets its template through `tar` into the writable layer (32 MB for PostgreSQL, 24 MB for MariaDB). A further mount would be
+faster, but archives and snapshots hold only that layer. The guest lowers the last PID, so the server gets the PID of its imitation.
+
+Imitated listeners are sockets of the host's process in the slot's namespace. They open at a program's first socket, so a replay that opens
+none can still be reset. They and the sinkhole's listeners have `SO_REUSEPORT`, or port 25 would hide the sinkhole.
+
+**A wrong guess.** The hook for `connect` was to notice local clients, but the filter passes Unix sockets by their length, because the C library
+tries `nscd` in most programs. libpq and MariaDB's client create their socket without flags, unlike the C library, so that call is intercepted.
+
+Opening a file is not intercepted, so a command that names a server's files starts it. A script that reads them without a client finds an empty directory.
+
+A shell can kill its database. A snapshot therefore skips a server that has no process, a restore leaves a broken one down instead of
+failing, and the watchdog does not take a stopped server for a hung slot.
