@@ -10,7 +10,15 @@ Fixed for reused slots, and open for the counters of a shared kernel.
 - **Fix:** no server is reused, which also covers its freed heap. A shell's reset advances each inode counter by a fixed stride, and a slot that has passed it is destroyed.
 - **Cost:** each speculative MySQL follower starts a server, about 100 ms of CPU. A follower that creates over 50 files is not reused. Nothing is refused or closed.
 - **Second fix:** `/proc/net/sockstat`, which `ss -s` reads, has only the slot's sockets. [public-6](public-6.md) explains how it is covered.
-- **Open:** `/proc/self/net/sockstat`, `/proc/vmstat`, `/proc/interrupts` and the like.
-- **Why no complete fix is possible:** each process has its own `net` directory, which appears with it, so no mount can cover them all. The global files could be imitated one by one, but the kernel also shows its other users without a file: by the numbers of new pipes and sockets, and by timing. Only a kernel for each visit removes that, and a whole machine has one.
-- **Test:** `TestNothingPassesToTheNextSessionOfMariaDB`, `TestInodeNumbersDoNotCountTheFilesOfAnEarlierSession`, `TestRootOnlySocketCountersExcludeOtherSlots`, `TestKnownIssueOfKernelCountersThatIncludeOtherSlots`.
+- **Third fix:** the FUSE files also cover `vmstat`, `diskstats`, `interrupts`, `softirqs`, `pressure`, `file-nr` and `pty/nr`, which follow the host model, and `zoneinfo`, `buddyinfo`, `cgroups` and the counts of inodes and dentries, which keep their contents from before the first slot. Starting and destroying a sandbox took 28.6, 27.9 and 23.5 ms of CPU time, against 25.5, 25.6 and 24.6 without these 15 mounts, on 8 cores of a busy 32-core AMD EPYC VM. A reset costs no more mounts.
+- **Open:** the channels of the table below.
+- **Test:** `TestNothingPassesToTheNextSessionOfMariaDB`, `TestInodeNumbersDoNotCountTheFilesOfAnEarlierSession`, `TestRootOnlySocketCountersExcludeOtherSlots`, `TestRootOnlyGlobalCountersExcludeOtherSlots`, `TestKnownIssueOfKernelCountersThatIncludeOtherSlots`.
 - **Second reader** (a model, by reading): Agreed: a shared kernel cannot hide all its other users. The named global files could still be imitated, as `/proc/meminfo` is, which would remove the easiest triggers.
+
+| Channel | Option | Assessment |
+|---|---|---|
+| `/proc/PID/net/sockstat`, `protocols` and `softnet_stat` | A mount | Impossible: each process gets its own directory when it starts |
+| | Serving all of `/proc` by FUSE | Possible, and laborious. Every `ps` and every `/proc/self` would wait for the host's process, and links such as `fd/N` could not be imitated |
+| `sysinfo`, and counters in `/sys/kernel` | Intercepting the call; more mounts | Possible, and not built, since the next two rows remain |
+| The inode numbers of new pipes and sockets | Intercepting `fstat` and `readlink` | The first has [the cost in journal-63](journal-63.md), and `/proc/net/unix` shows them too |
+| Contention for processors, caches and locks | None on a shared kernel | A whole machine has its own kernel, but shares the processors too |

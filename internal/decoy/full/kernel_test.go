@@ -36,6 +36,29 @@ func TestRootOnlySocketCountersExcludeOtherSlots(t *testing.T) {
 	expectMatch(t, logIn(t, machine, "root").runCommand("ss -s"), `(?m)^TCP: +\d \(estab 0, closed 0, orphaned 0, timewait 0\)$`)
 }
 
+// The first slot has a terminal, 1,000 descriptors and 1,000 files. The formats are those of proc(5).
+func TestRootOnlyGlobalCountersExcludeOtherSlots(t *testing.T) {
+	requireHostRoot(t)
+	machine := startMachine(t, Options{})
+	client := logIn(t, machine, "root")
+	const readConstants = "cd /proc; cat zoneinfo buddyinfo cgroups sys/fs/{inode-nr,inode-state,dentry-state} | cksum"
+	constants := client.runCommand(readConstants)
+	other := logIn(t, machine, "root")
+	other.runCommand(`perl -e 'open $f[$_], ">", "/tmp/$_" for 1 .. 1000; fork and exit; sleep 600' &>/dev/null`)
+	other.startTerminal()
+	client.expectOutput(readConstants, constants)
+	for command, expected := range map[string]string{
+		"cat /proc/sys/kernel/pty/nr":                                 `^0\n$`,
+		"echo $(($(cut -f1 /proc/sys/fs/file-nr) < 1500))":            `^1\n$`,
+		"head -1 /proc/interrupts; head -2 /proc/softirqs":            `^ {11}CPU0 .*CPU3 +\n {20}CPU0 .*CPU3 +\n +HI:( +0){4}\n$`,
+		"awk '{ print $3, NF }' /proc/diskstats; vmstat -d | wc -l":   `^vda 20\nvda1 20\n3\n$`,
+		"grep -hsv 'avg10=0.00' /proc/pressure/*":                     `^$`,
+		"grep '^nr_free_pages ' /proc/vmstat; vmstat -s | grep paged": `^nr_free_pages 1\d{6}\n +[1-9]\d* K paged in\n +[1-9]\d* K paged out\n$`,
+	} {
+		expectMatch(t, client.runCommand(command), expected)
+	}
+}
+
 func TestKnownIssueOfKernelCountersThatIncludeOtherSlots(t *testing.T) {
 	machine := startMachine(t, Options{})
 	logIn(t, machine, "root").runCommand(`perl -e 'socket $s[$_], 2, 1, 0 for 1 .. 1000; fork and exit; sleep 600' &>/dev/null`)

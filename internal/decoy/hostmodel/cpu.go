@@ -59,18 +59,15 @@ func (h Host) FormatStat(cpuCount int, now time.Time) string {
 		}
 		fmt.Fprintf(&lines, "cpu%d %s\n", index, joinNumbers(ticks[:]))
 	}
-	countEvents := func(label string, meanRate float64) int64 {
-		return int64(uptime * meanRate * h.DeriveNumber(label, 0.5, 1.5))
-	}
 	softInterrupts := make([]int64, 1)
-	for index, rate := range []float64{0, 18, 0.001, 4, 1.5, 0, 0.01, 32, 0, 21} {
-		count := countEvents(fmt.Sprint("softirq", index), rate)
+	for index, source := range softInterruptRates {
+		count := h.countEvents(fmt.Sprint("softirq", index), source.rate, now)
 		softInterrupts = append(softInterrupts, count)
 		softInterrupts[0] += count
 	}
 	return fmt.Sprintf("cpu  %s\n%sintr %d 0 9 0 0 %d 0 0 0 0 0 0 0 15 0 0 0\nctxt %d\nbtime %d\nprocesses %d\nprocs_running 1\nprocs_blocked 0\nsoftirq %s\n",
-		joinNumbers(totals[:]), &lines, countEvents("interrupts", 160), int(h.DeriveNumber("serial interrupts", 400, 900)),
-		countEvents("context switches", 310), h.BootTime.Unix(), countEvents("forks", 42), joinNumbers(softInterrupts))
+		joinNumbers(totals[:]), &lines, h.countEvents("interrupts", interruptRate, now), h.countSerialInterrupts(),
+		h.countEvents("context switches", 310, now), h.BootTime.Unix(), h.countEvents("forks", 42, now), joinNumbers(softInterrupts))
 }
 
 func joinNumbers(numbers []int64) string { return strings.Trim(fmt.Sprint(numbers), "[]") }

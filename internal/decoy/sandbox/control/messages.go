@@ -108,6 +108,12 @@ const (
 	NetworkLinkPath = ".net"
 )
 
+// CounterPaths lists files below /proc whose counters include all sandboxes. Package procfiles serves each under its last element.
+var CounterPaths = []string{
+	"vmstat", "zoneinfo", "buddyinfo", "diskstats", "interrupts", "softirqs", "cgroups", "pressure/cpu", "pressure/io", "pressure/memory",
+	"sys/fs/file-nr", "sys/fs/inode-nr", "sys/fs/inode-state", "sys/fs/dentry-state", "sys/kernel/pty/nr",
+}
+
 // DeviceMount names the mount for /dev in Boot.MountPoints.
 const DeviceMount = "dev"
 

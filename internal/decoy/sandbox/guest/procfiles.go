@@ -1,8 +1,10 @@
 package guest
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path"
 
 	"golang.org/x/sys/unix"
 
@@ -43,6 +45,12 @@ func (g *guest) coverProcFiles(mounts map[string]int) error {
 		{"dev", "proc/1/net/dev"}, {"sockstat", "proc/1/net/sockstat"},
 	} {
 		if err := bindProcFile(file[0], file[1]); err != nil {
+			return err
+		}
+	}
+	for _, name := range control.CounterPaths {
+		// A kernel's configuration can omit a file.
+		if err := bindProcFile(path.Base(name), "proc/"+name); err != nil && !errors.Is(err, unix.ENOENT) {
 			return err
 		}
 	}

@@ -31,6 +31,7 @@ type fileSystem struct {
 	machineMemory           hostmodel.Memory
 	cpuCount                int
 	unboundView             view
+	initialCounters         map[string]string
 	sysNames                []string
 	lastHandle, lookupCount atomic.Uint64
 
@@ -69,7 +70,7 @@ func Mount(directory string) error {
 func newFileSystem() (*fileSystem, error) {
 	memory, err := hostmodel.ParseMemory(hardware.FormatMemoryInfo())
 	return &fileSystem{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(), machineMemory: memory, cpuCount: hardware.CPUCount,
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), machineMemory: memory, cpuCount: hardware.CPUCount, initialCounters: readCounterFiles(),
 		unboundView: view{host: hostmodel.Host{BootTime: time.Now()}, kernel: hostmodel.GetKernel(protocol.Binding{}), seed: rand.Uint64()}, snapshots: map[uint64]string{},
 	}, err
 }

@@ -62,7 +62,7 @@ func (f *fileSystem) findView(pid int) *view {
 }
 
 // fileNames lists the files of the mount. Package guest has their paths below /proc.
-var fileNames = []string{"loadavg", "meminfo", "stat", "uptime", "uuid", "banner", "osrelease", "version", "dev", "sockstat"}
+var fileNames = append(listCounterNames(), "loadavg", "meminfo", "stat", "uptime", "uuid", "banner", "osrelease", "version", "dev", "sockstat")
 
 // formatFile returns the contents of the file called name for the process pid.
 func (f *fileSystem) formatFile(name string, pid int) string {
@@ -88,8 +88,10 @@ func (f *fileSystem) formatFile(name string, pid int) string {
 		return v.kernel.Release + "\n"
 	case "version":
 		return v.kernel.Version + "\n"
-	default:
+	case "uuid":
 		return hostmodel.DeriveSessionUUID(v.seed, v.uuidCount.Add(1)-1) + "\n"
+	default:
+		return f.formatCounters(name, v, pid, now)
 	}
 }
 
