@@ -12,5 +12,6 @@ State: fixed
 - **Fix:** a late `proxy_lost` close dates no upload. The index saves a changed time, and hashes a session with files again at its migration. The position keeps the time of each file, and the feed retracts the version that it replaces. The close follows as in final-1. Index version 6 rebuilds earlier results.
 - **Also fixed:** a filtered follower that first selected a session by its late records got the retraction of a close that it had never read.
 - **Cost:** a position grows by about 60 bytes for each file of the last 5 minutes and each partial one of the last day, up to 50,000.
-- **Not corrected:** a file that an earlier build has returned; one whose replacement has the same time, because a retraction would name both; and one that consists only of void records. The last two are known only from reading the code.
-- **Tests:** `TestFollowerHasTheUploadsAndCloseOfANewIndexAfterLateRecords`, `TestRetractionOfAnUploadNamesItsEvent`. `TestIdleUploadIsCompletedByItsNextRecord` now also expects the retraction.
+- **Second fix:** a replacement with the same time was not preceded by a retraction, which would have named both. Its event is now dated 2 µs later, so a consumer needs no new field. A new export has the time without that.
+- **Not corrected:** a file that a build before 8d213c5 has returned, whose position has no time by which to name it; and one that consists only of void records, which is known only from reading the code.
+- **Tests:** `TestFollowerHasTheUploadsAndCloseOfANewIndexAfterLateRecords`, `TestRetractionOfAnUploadNamesItsEvent`, `TestReplacementWithTheSameTimeRetractsOnlyTheEarlierUpload`. `TestIdleUploadIsCompletedByItsNextRecord` now also expects the retraction.

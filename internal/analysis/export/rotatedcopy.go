@@ -1,6 +1,7 @@
 package export
 
 import (
+	"bufio"
 	"bytes"
 	"compress/bzip2"
 	"compress/gzip"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/ulikunitz/xz"
 )
 
 // modificationTimeSlack covers coarse timestamps, and a slow write of the pending file.
@@ -47,7 +49,7 @@ func isRotatedName(name, original string) bool {
 	return hasStem && hasExtension && strings.Trim(infix, "0123456789.-_") == ""
 }
 
-// openContentAt returns the content of file from offset on, which it decompresses if it is in gzip, bzip2 or Zstandard format.
+// openContentAt returns the content of file from offset on, which it decompresses if it is in gzip, bzip2, xz or Zstandard format.
 func openContentAt(file *os.File, offset int64) (content io.Reader, err error) {
 	var magic [2]byte
 	_, _ = file.ReadAt(magic[:], 0) // A shorter file is not compressed.
@@ -56,6 +58,8 @@ func openContentAt(file *os.File, offset int64) (content io.Reader, err error) {
 		content, err = gzip.NewReader(file)
 	case "BZ":
 		content = bzip2.NewReader(file)
+	case "\xfd7":
+		content, err = xz.NewReader(bufio.NewReader(file))
 	case "\x28\xb5", "\x50\x2a": // pzstd starts with a skippable frame.
 		content, err = zstd.NewReader(file, zstd.WithDecoderConcurrency(1)) // It starts no goroutine, so it needs no Close.
 	}

@@ -21,9 +21,10 @@ func compressText(t *testing.T, text string) []byte {
 
 func TestRotatedCopyShowsWhichLinesSurvivedAPowerLoss(t *testing.T) {
 	const path = "events.json"
-	// Both decompress to "1\n2\n3".
+	// All decompress to "1\n2\n3".
 	const (
 		zstandardCopy = "\x28\xb5\x2f\xfd\x04\x58\x29\x00\x00\x31\x0a\x32\x0a\x33\x70\xbe\x10\x2d"
+		xzCopy        = "\xfd\x37\x7a\x58\x5a\x00\x00\x04\xe6\xd6\xb4\x46\x02\x00\x21\x01\x16\x00\x00\x00\x74\x2f\xe5\xa3\x01\x00\x04\x31\x0a\x32\x0a\x33\x00\x00\x00\x00\x7b\xaf\x8c\xe7\x01\x14\x9d\xce\x00\x01\x1d\x05\xb8\x2d\x80\xaf\x1f\xb6\xf3\x7d\x01\x00\x00\x00\x00\x04\x59\x5a"
 		bzip2Copy     = "\x42\x5a\x68\x39\x31\x41\x59\x26\x53\x59\xe2\x40\x0b\x14\x00\x00\x01\x48\x00\x00\x10\x38\x00\x20\x00\x21\x9a\x68\x33\x4d\x0c\xb3\x8b\xb9\x22\x9c\x28\x48\x71\x20\x05\x8a\x00"
 	)
 	for name, c := range map[string]struct {
@@ -39,6 +40,7 @@ func TestRotatedCopyShowsWhichLinesSurvivedAPowerLoss(t *testing.T) {
 		"zstandard":      {files: map[string][]byte{path + ".1.zst": []byte(zstandardCopy)}, isOffsetStored: true, expected: "3\n"},
 		"pzstd":          {files: map[string][]byte{path + ".1.zst": []byte("\x50\x2a\x4d\x18\x04\x00\x00\x00\x12\x00\x00\x00" + zstandardCopy)}, expected: "3\n"},
 		"bzip2":          {files: map[string][]byte{path + ".1.bz2": []byte(bzip2Copy)}, expected: "3\n"},
+		"xz":             {files: map[string][]byte{path + ".1.xz": []byte(xzCopy)}, expected: "3\n"},
 		"other events":   {files: map[string][]byte{path + ".1.gz": compressText(t, "1\n22\n")}, expected: "2\n3\n"},
 		"another export": {files: map[string][]byte{path + "2": []byte("1\n2\n3\n"), path + "2" + CheckpointSuffix: nil}, expected: "2\n3\n"},
 	} {

@@ -40,7 +40,11 @@ type fileVersion struct {
 	// Time is upload.File.Time in Unix nanoseconds.
 	Time      int64 `json:"time"`
 	IsPartial bool  `json:"partial,omitempty"`
+	// Delay separates the time of its event from that of the version that it has replaced.
+	Delay time.Duration `json:"delay,omitempty"`
 }
+
+func (v fileVersion) getEventTime() time.Time { return time.Unix(0, v.Time).Add(v.Delay).UTC() }
 
 func getVersionKey(file upload.File) uint64 {
 	return xxhash.Sum64(fmt.Appendln(nil, file.Session, file.Number))
@@ -58,14 +62,19 @@ func (h *fileHistory) listActivities(files []upload.File) (activities []Activity
 	for _, file := range h.selectUnread(files) {
 		key := getVersionKey(file)
 		previous, isKnown := h.Versions[key]
-		// A retraction identifies an event by its time, so with equal times it would also name the replacement.
-		if isKnown && previous.Time != file.Time.UnixNano() {
-			details := event.Retraction{Time: time.Unix(0, previous.Time).UTC(), IsUpload: true}
-			activities = append(activities, Activity{SessionID: file.Session, Time: file.Time, Event: details})
+		version := fileVersion{Time: file.Time.UnixNano(), IsPartial: file.Partial}
+		if isKnown {
+			// A retraction identifies an event by its time, so that of the replacement must differ in each export.
+			const resolution = time.Microsecond
+			if previous.Time == version.Time || previous.getEventTime().Sub(file.Time).Abs() < resolution {
+				version.Delay = previous.Delay + 2*resolution
+			}
+			details := event.Retraction{Time: previous.getEventTime(), IsUpload: true}
+			activities = append(activities, Activity{SessionID: file.Session, Time: file.Time.Add(version.Delay), Event: details})
 		}
-		activities = append(activities, Activity{SessionID: file.Session, Time: file.Time, File: &file})
+		activities = append(activities, Activity{SessionID: file.Session, Time: file.Time.Add(version.Delay), File: &file})
 		if isKnown || len(versions) < maxRecentFileCount {
-			versions[key] = fileVersion{Time: file.Time.UnixNano(), IsPartial: file.Partial}
+			versions[key] = version
 		}
 	}
 	h.Versions = versions

@@ -3,12 +3,14 @@ package index
 import (
 	"encoding/json"
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"decoysplice/internal/analysis/upload"
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/protocol/event"
 )
 
 func TestFeedHasEachFileOnceAcrossRebuilds(t *testing.T) {
@@ -48,5 +50,25 @@ func TestOldFilesAreSkippedOnlyInARebuiltIndex(t *testing.T) {
 	unread = append(unread, history.selectUnread([]upload.File{late})...)
 	if !slices.Equal(unread, []upload.File{stalled, late}) || len(history.Recent) != 1 {
 		t.Errorf("the unread files are %+v with the history %+v, expected numbers 1 and 2 with one recent file", unread, history)
+	}
+}
+
+// Late records fill gaps of the upload, and leave its last record as it was.
+func TestReplacementWithTheSameTimeRetractsOnlyTheEarlierUpload(t *testing.T) {
+	t.Parallel()
+	var history fileHistory
+	digestsByTime, retractedTimes := map[int64]string{}, map[int64]bool{}
+	for _, digest := range []string{"first", "second", "third", "third"} {
+		for _, activity := range history.listActivities([]upload.File{{Time: trafficStart, SHA256: digest}}) {
+			if retraction, isRetraction := activity.Event.(event.Retraction); isRetraction {
+				retractedTimes[retraction.Time.UnixMicro()] = true
+			} else {
+				digestsByTime[activity.Time.UnixMicro()] += activity.File.SHA256
+			}
+		}
+	}
+	maps.DeleteFunc(digestsByTime, func(eventTime int64, _ string) bool { return retractedTimes[eventTime] })
+	if actual := slices.Collect(maps.Values(digestsByTime)); !slices.Equal(actual, []string{"third"}) {
+		t.Errorf("the uploads that no retraction names are %q, expected only the third", actual)
 	}
 }
