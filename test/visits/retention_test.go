@@ -27,21 +27,30 @@ func TestNoDepartedVisitIsResetWhileASlotIsFree(t *testing.T) {
 }
 
 // A visit with a running program yields only to others like it. It loses its files only if
-// the disk has no space for their archive, which is the known issue journal-1.
+// neither the disk nor the memory has space for their archive, which is the known issue journal-1.
 func TestEvictedVisitIsRefused(t *testing.T) {
 	t.Parallel()
 	const sessionLimit, retentionLimit = 2, 20
 	failpoints := labtest.BuildWithFailpoints(t)
 	failpoints.Override("slot-store-size", 16<<20)
+	failpoints.Override("snapshot-memory-size", 3<<19)
 	v := startCluster(t, lab.Options{Binary: failpoints.Binary, AgentCount: 1, FullCount: 1, FullSessionLimit: sessionLimit, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
+	// The disk takes 2 MiB of each slot. The rest of this one's archive passes through memory, and that of v is too large.
+	archived := v.withSource(2 * retentionLimit)
+	archived.expectOnce(trigger+"; head -c 3M /dev/urandom > /tmp/large", triggerReply)
+	archived.waitUntilLogged(`"source":"`+archived.source.String()+":", `"end_time"`)
+	v.waitForArchives(t, "agent-1")
 	v.expectOnce(trigger+"; head -c 4M /dev/urandom > /tmp/large", triggerReply)
-	for index := range retentionLimit + 2 {
+	// A suspension that is refused evicts nothing, so the number of further visits that it takes varies.
+	isReset := func(other visitor) bool { return v.hasNodeLog("agent-1", "source="+other.source.String()+" ") }
+	for index := 0; index < retentionLimit+2 || index < 2*retentionLimit && (!isReset(v) || !isReset(archived)); index++ {
 		writer := v.withSource(index)
 		writer.expectOnce("echo content > /tmp/f; "+startDaemon+trigger, triggerReply)
 		writer.waitUntilLogged(`"source":"`+writer.source.String()+":", `"end_time"`)
 	}
-	v.waitForNodeLog("agent-1", "slots are scarce")
+	testenv.WaitUntil(t, "both large slots have been reset", func() bool { return isReset(v) && isReset(archived) })
 	v.expectOnce("cat /tmp/f", closedLogin)
+	archived.expectOnce("wc -c < /tmp/large", "3145728")
 	for index := 1; index < retentionLimit+2; index += retentionLimit / 2 {
 		v.withSource(index).expectOnce("cat /tmp/f", "content")
 	}

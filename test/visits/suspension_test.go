@@ -17,10 +17,12 @@ const startDaemon = "nohup sleep 999 &>/dev/null & "
 
 func (v visitor) waitForNodeLog(node, text string) {
 	v.t.Helper()
-	testenv.WaitUntil(v.t, node+" has logged "+text, func() bool {
-		log, _ := os.ReadFile(filepath.Join(v.Directory, lab.LogDirectoryName, node+".log"))
-		return strings.Contains(string(log), text)
-	})
+	testenv.WaitUntil(v.t, node+" has logged "+text, func() bool { return v.hasNodeLog(node, text) })
+}
+
+func (v visitor) hasNodeLog(node, text string) bool {
+	log, _ := os.ReadFile(filepath.Join(v.Directory, lab.LogDirectoryName, node+".log"))
+	return strings.Contains(string(log), text)
 }
 
 func (v visitor) terminateNode(name string) { //nolint:unparam // it applies to any node

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/base/atomicfile"
@@ -53,6 +54,7 @@ type slotStore struct {
 	usedSize  atomic.Int64
 	// A suspension takes an encoder while it holds its slot, and a snapshot before it does.
 	encoders, snapshotEncoders chan *zstd.Encoder
+	snapshotMemory             *semaphore.Weighted
 }
 
 func openSlotStore(directory string) (*slotStore, error) {
@@ -63,7 +65,10 @@ func openSlotStore(directory string) (*slotStore, error) {
 	if err != nil {
 		return nil, fmt.Errorf("another process may be running this host: %w", err)
 	}
-	return &slotStore{directory: directory, lock: lock, encoders: newEncoderPool(), snapshotEncoders: newEncoderPool()}, nil
+	return &slotStore{
+		directory: directory, lock: lock, encoders: newEncoderPool(), snapshotEncoders: newEncoderPool(),
+		snapshotMemory: semaphore.NewWeighted(failpoint.Override("snapshot-memory-size", int64(snapshotMemorySize))),
+	}, nil
 }
 
 func newEncoderPool() chan *zstd.Encoder {
@@ -109,12 +114,12 @@ func measureFile(path string) int64 {
 func (s *slotStore) writeArchive(header archiveHeader, write func(io.Writer) error) (path string, err error) {
 	encoder := <-s.encoders
 	defer func() { s.encoders <- encoder }()
-	file, err := s.encodeArchive(encoder, header, write)
+	file, limit, err := s.createPartialFile(fmt.Sprint(header.Description.ID))
 	if err != nil {
 		return "", err
 	}
 	defer os.Remove(file.Name())
-	if err := file.Close(); err != nil {
+	if err := errors.Join(encodeArchive(&limitedWriter{output: file, limit: limit}, encoder, header, write), file.Close()); err != nil {
 		return "", err
 	}
 	path = strings.TrimSuffix(file.Name(), partialSuffix) + archiveSuffix
@@ -125,27 +130,28 @@ func (s *slotStore) writeArchive(header archiveHeader, write func(io.Writer) err
 	return path, nil
 }
 
-// encodeArchive returns a file with partialSuffix, which the caller closes and removes.
-func (s *slotStore) encodeArchive(encoder *zstd.Encoder, header archiveHeader, write func(io.Writer) error) (*os.File, error) {
-	header.Version = archiveVersion
+// createPartialFile returns a file with partialSuffix, which the caller closes and removes, and the size that it may reach.
+func (s *slotStore) createPartialFile(prefix string) (_ *os.File, limit int64, _ error) {
 	var disk unix.Statfs_t
-	line, err := exactjson.Marshal(header)
-	if err := errors.Join(err, os.NewSyscallError("statfs", unix.Statfs(s.directory, &disk))); err != nil {
-		return nil, err
-	}
-	file, err := os.CreateTemp(s.directory, fmt.Sprint(header.Description.ID, "-*", partialSuffix))
-	if err != nil {
-		return nil, err
+	if err := unix.Statfs(s.directory, &disk); err != nil {
+		return nil, 0, os.NewSyscallError("statfs", err)
 	}
 	capacity := min(failpoint.Override("slot-store-size", int64(maxStoreSize)), int64(disk.Blocks)*disk.Bsize/fileSystemDivisor)
-	encoder.Reset(&limitedWriter{output: file, limit: min(capacity-s.usedSize.Load(), int64(disk.Bavail)*disk.Bsize) / archiveDivisor})
+	file, err := os.CreateTemp(s.directory, prefix+"-*"+partialSuffix)
+	return file, min(capacity-s.usedSize.Load(), int64(disk.Bavail)*disk.Bsize) / archiveDivisor, err
+}
+
+func encodeArchive(output io.Writer, encoder *zstd.Encoder, header archiveHeader, write func(io.Writer) error) error {
+	header.Version = archiveVersion
+	line, err := exactjson.Marshal(header)
+	if err != nil {
+		return err
+	}
+	encoder.Reset(output)
 	if _, err = encoder.Write(append(line, '\n')); err == nil {
 		err = write(encoder)
 	}
-	if err := cmp.Or(err, encoder.Close()); err != nil {
-		return nil, errors.Join(err, file.Close(), os.Remove(file.Name()))
-	}
-	return file, nil
+	return cmp.Or(err, encoder.Close())
 }
 
 type limitedWriter struct {

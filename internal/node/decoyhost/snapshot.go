@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net"
-	"os"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -17,7 +15,7 @@ import (
 	"decoysplice/internal/protocol"
 )
 
-// openSnapshot serves link.TransferSnapshot. It writes the snapshot to a file first, so that the
+// openSnapshot serves link.TransferSnapshot. It writes the snapshot to a buffer first, so that the
 // slot's programs do not stay frozen for as long as the network takes.
 func (a *agentHandler) openSnapshot(ctx context.Context, request link.OpenRequest) (protocol.Conn, error) {
 	slot, store := a.findSlot(request.SlotID), a.host.store
@@ -31,22 +29,20 @@ func (a *agentHandler) openSnapshot(ctx context.Context, request link.OpenReques
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
-	conn := new(snapshotConn)
-	file, err := (*os.File)(nil), decoy.ErrSnapshotTorn
-	for errors.Is(err, decoy.ErrSnapshotTorn) {
-		file, err = store.encodeArchive(encoder, slot.getHeader(), func(snapshot io.Writer) (err error) {
+	for {
+		conn := &snapshotConn{buffer: store.newSnapshotBuffer()}
+		err := encodeArchive(conn.buffer, encoder, slot.getHeader(), func(snapshot io.Writer) (err error) {
 			conn.generation, err = slot.writeSnapshot(request.IdleSession, snapshot)
 			return err
 		})
+		if err == nil {
+			conn.snapshot = conn.buffer.newReader()
+			return conn, nil
+		}
+		if conn.Close(); !errors.Is(err, decoy.ErrSnapshotTorn) {
+			return nil, err
+		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	conn.file, conn.snapshot = file, io.NewSectionReader(file, 0, math.MaxInt64)
-	if err := os.Remove(file.Name()); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return conn, nil
 }
 
 // writeSnapshot fails if the slot has a session other than idleSession, or as soon as one waits for it or has an input.
@@ -111,7 +107,7 @@ func (w yieldingWriter) Write(data []byte) (int, error) {
 
 // snapshotConn implements link.GenerationConn.
 type snapshotConn struct {
-	file *os.File
+	buffer *snapshotBuffer
 	// snapshot is nil after the last chunk.
 	snapshot   io.Reader
 	generation uint64
@@ -130,4 +126,4 @@ func (c *snapshotConn) Read() (protocol.Message, error) {
 
 func (c *snapshotConn) GetSlotGeneration() uint64     { return c.generation }
 func (*snapshotConn) Write(...protocol.Message) error { return errors.ErrUnsupported }
-func (c *snapshotConn) Close() error                  { return c.file.Close() }
+func (c *snapshotConn) Close() error                  { return c.buffer.Close() }
