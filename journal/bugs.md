@@ -48,6 +48,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [journal-63](bugs/journal-63.md) | `stat` shows a replay's change and birth times |  |
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
 | [overload-1](bugs/overload-1.md) | an admitted upload hangs on an overloaded machine |  |
+| [quota-1](bugs/quota-1.md) | concurrent uploads pass their source's bound |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
 | [slot-start-1](bugs/slot-start-1.md) | handoffs time out while the kernel's network lock is contended |  |
 | [spec-19](bugs/spec-19.md) | the overlay cannot rename a directory of the image |  |

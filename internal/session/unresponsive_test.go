@@ -110,3 +110,17 @@ func TestUnresponsiveExternalPrimaryRepeatsNoWrite(t *testing.T) {
 	h.advanceClock(time.Hour)
 	h.expectEffects("send 0 second")
 }
+
+func TestKnownIssueOfALostSlotWhoseReplayChangesATime(t *testing.T) {
+	h := newFullHarness(t, Options{Retention: true}, "stat")
+	h.sendReply(1, "reply")
+	h.expectEffects("deliver reply")
+	h.hasChangedTime = true
+	h.machine.HandleLegClosed(h.now, 1, errDecoyCrashed)
+	h.submitCommand("second")
+	h.expectEffects("close 1", "open 2 full")
+	h.openLeg(2)
+	h.expectEffects("send 2 stat")
+	h.sendReply(2, "reply")
+	h.expectEffects("retain 2", "commit decoy2 failover", "send 2 second")
+}

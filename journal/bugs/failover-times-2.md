@@ -5,5 +5,13 @@ State: open
 - **Found by:** a model, by reading, after [failover-times-1](failover-times-1.md).
 - **Effect:** the replay that replaces a lost slot gives its files other times, by milliseconds.
 - **Cause:** no delta has the times of a write in a slot. Refusing such a replay would close the session, since its slot cannot be waited for.
-- **Untried:** let a slot report the times of its writes.
-- **Test:** none.
+- **Who can notice:** only a session that has printed such a time, and prints it again.
+- **Test:** `TestKnownIssueOfALostSlotWhoseReplayChangesATime`.
+
+A fix is possible, but laborious, and was not built.
+
+| Option | Assessment |
+|---|---|
+| Refuse the replay | It closes a session that works today, also one that only ran `date` |
+| Translate a changed time, like a PID | It covers only the same text. `stat -c %Y` after `ls --full-time`, or a comparison by `find -newer`, would contradict it, and a time in whole seconds cannot be told from the present |
+| The slot reports the times of its writes before each reply | Exact. The slot would scan its upper layer after every command, and the transcript would carry the result, so that a replacement sets the times as a follower does those of an emulator |

@@ -31,3 +31,11 @@ second channel, which would put programs that the attacker never ran into that m
 `TestRealOpenSSHAnswersBarriers`, `TestInputWaitsForTheSilentWriteOfASlowExternalMachine`.
 
 **Second reader** (a model, by reading). Proposed the repeated check, and agreed that a write stays which changes nothing that the check can see.
+
+| Option for the open case | Assessment |
+|---|---|
+| A longer wait | It moves the bound. A machine that is ahead of the emulator never matches, so each second is added to its handoff |
+| Waiting for the command's end | Never hands off a command that keeps running |
+| Checking modes, owners and times too | Possible for a `chmod`, and not built. A write that restores the same content would remain |
+| Polling `/proc` through a second channel | Possible, with the traces named above. A shell that sleeps on its disk looks like one that has blocked |
+| A program of ours on the machine, which answers barriers | Exact, but an external machine is by definition one that runs none. A bundled guest is that option |

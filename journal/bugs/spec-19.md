@@ -17,3 +17,4 @@ State: open
 - **Rejected on paper:** copying the directory up when `rename` is intercepted. It has to be removed and made again, so open files and working directories would stay in the old one, a recording would report each file, and `/usr` exceeds a slot's disk.
 - **Test:** `TestKnownIssueOfARenameOfADirectoryOfTheImage`.
 - **Second reader** (a model, by reading): Agreed for the options of an overlay in a user namespace, but not that no fix exists. Left to try: the mount by root above, or [intercepting](../intercepted-calls.md) `rename` to copy the directory up first, at a cost for every rename. The latter would not cover hard links.
+- **Conclusion:** a fix is possible, and laborious. It needs the mount by root, a second archive format with a migration, and a privileged process that saves slots after a crash. It would also run each copy-up of an attacker as the host's root, which trades a giveaway for attack surface. Other signs of the container would remain, such as `/proc/self/mountinfo`.
