@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -41,7 +40,7 @@ func newFlowsCommand() *cobra.Command {
 func tabulateFlows(report steer.FlowsReport) [][][]any {
 	services := [][]any{{fmt.Sprintf("%s has table %s", report.Switch, report.Version)}, {"ADDRESSES", "PORT", "PROTOCOL", "PERSONA", "HASH"}}
 	for _, service := range report.Services {
-		for _, port := range slices.Sorted(maps.Keys(service.Ports)) {
+		for _, port := range service.Ports.ListRanges() {
 			hash := "addresses and ports"
 			if flowtable.HashesAddressesOnly(service.Ports[port]) {
 				hash = "addresses"

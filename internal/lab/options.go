@@ -50,6 +50,8 @@ type Options struct {
 	Real bool
 	// AllServices gives the protocols of a server the same public addresses.
 	AllServices bool
+	// AllPorts records the connections to every other port of the public addresses.
+	AllPorts bool
 	// Attachment is a result of LoadAttachment. Each of its protocols has one
 	// public address, unless CheapCounts gives it more.
 	Attachment Attachment

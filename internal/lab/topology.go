@@ -10,6 +10,7 @@ import (
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/generic"
 )
 
 const (
@@ -193,8 +194,14 @@ func (p *planner) addCheapDecoys() []config.Decoy {
 			p.deployment.Services = append(p.deployment.Services, config.Service{
 				Addresses: config.AddressRange{First: offsetAddress(prefix.Addr(), firstOffset), Last: offsetAddress(prefix.Addr(), firstOffset+count-1)},
 				Persona:   personaName,
-				Ports:     map[uint16]string{service.Port: protocolName},
+				Ports:     config.Ports{config.NewPort(service.Port): protocolName},
 			})
+		}
+	}
+	if p.options.AllPorts {
+		for _, prefix := range []netip.Prefix{publicPrefix, publicPrefix6} {
+			addresses, _ := config.ParseAddressRange(prefix.String()) // It is a constant.
+			p.deployment.Services = append(p.deployment.Services, config.Service{Addresses: addresses, Persona: personaName, Ports: config.Ports{config.AllPorts: generic.RawName}})
 		}
 	}
 	return decoys

@@ -133,4 +133,5 @@ func TestGenericAndRawProtocols(t *testing.T) {
 	if input := g.readLoggedInput(g.expectSession("cheap", "none").ID); !strings.Contains(input, "captured") {
 		t.Errorf("the logged input %q lacks the pushed value", input)
 	}
+	expectContains(t, string(c.RunCLI(t, "sessions", "list", "--json", "--protocol", "raw")), `"first_command":"*`)
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/protocol/adapters"
 	"decoysplice/internal/protocol/generic"
@@ -93,18 +94,22 @@ var clientCases = []struct {
 	{"telnet", "stock client", checkStockTelnetClient},
 	{"telnet", "pipelining bots", checkPipeliningBots},
 	{"telnet", "100 concurrent handoffs", checkConcurrentTelnetHandoffs},
+	{"telnet", "beside a port scan", checkPortScan},
 	{"modbus", "mbpoll on an emulator", checkCheapMbpoll},
 	{"modbus", "mbpoll in a handoff", checkEscalatingMbpoll},
 	{"modbus", "pipelined", checkPipelinedModbus},
 	{"s7comm", "nodeS7", checkNodeS7},
 }
 
+// conformanceConnectionLimit has room for the concurrent Telnet sessions, and not for a port scan.
+const conformanceConnectionLimit = 160
+
 func TestEveryProtocolConforms(t *testing.T) {
 	t.Parallel()
 	testenv.RequireRoot(t)
 	_, err := os.Stat("testdata/node_modules/nodes7")
 	testenv.Require(t, err == nil, "the test needs nodeS7")
-	names := slices.DeleteFunc(adapters.ListNames(), func(name string) bool { return name == generic.RawDescriptor.Name })
+	names := slices.DeleteFunc(adapters.ListNames(), func(name string) bool { return name == generic.RawName })
 	counts := map[string]int{}
 	for _, name := range names {
 		if counts[name] = 3; protocolCases[name].newCommand == nil {
@@ -114,7 +119,10 @@ func TestEveryProtocolConforms(t *testing.T) {
 	for _, next := range clientCases {
 		counts[next.protocol]++
 	}
-	c := startCluster(t, lab.Options{CheapCounts: counts, Rules: []byte(conformanceRules), ReturnTTL: time.Hour, ProxyCount: 2})
+	c := startCluster(t, lab.Options{
+		CheapCounts: counts, Rules: []byte(conformanceRules), ReturnTTL: time.Hour, ProxyCount: 2,
+		AllPorts: true, Sessions: config.Sessions{ConnectionLimit: conformanceConnectionLimit},
+	})
 
 	c.RunCLI(t, "drain", "proxy-2", "--wait")
 	var clients []*movingClient

@@ -8,8 +8,6 @@ import (
 	"math"
 	"strconv"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/modbus"
@@ -19,6 +17,7 @@ import (
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/smtp"
 	"decoysplice/internal/protocol/sqlwire"
+	"decoysplice/internal/protocol/wire"
 )
 
 // Values of Part.Kind.
@@ -76,13 +75,7 @@ func New(protocolName string) Dissector {
 
 // FormatBytes returns data itself if it is mostly text, and otherwise in hexadecimal.
 func FormatBytes(data []byte) string {
-	var binaryCount int
-	for _, character := range string(data) {
-		if character == utf8.RuneError || unicode.IsControl(character) && !unicode.IsSpace(character) {
-			binaryCount++
-		}
-	}
-	if binaryCount <= len(data)/4 {
+	if !wire.IsMostlyBinary(data) {
 		return string(data)
 	}
 	return fmt.Sprintf("%x (%d bytes)", data, len(data))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -69,6 +70,10 @@ func TestParseReportsLineOfEachMistake(t *testing.T) {
 		{"203.0.113.0/28", "example.test", "is not an address"},
 		{"    persona: debian", "    persona: ubuntu", `unknown persona "ubuntu"`},
 		{"25: smtp", "25: mail", `unknown protocol "mail"`},
+		{"25: smtp", "0: smtp", `port is "0", expected 1 to 65535`},
+		{"25: smtp", "30-25: raw", `port is "30-25"`},
+		{"25: smtp", "25-65536: raw", `port is "25-65536"`},
+		{"25: smtp", "20-30: raw, 30-40: smtp", "ports 30-40 overlap 20-30"},
 		{"name: proxy-2", "name: proxy-1", "belongs to another node"},
 		{"name: proxy-2", "name: ../key", "must have 1 to 63"},
 		{"name: proxy-2", "name: operator", "is reserved"},
@@ -102,14 +107,30 @@ func TestParseRejectsConflictsBetweenEntries(t *testing.T) {
 	}
 }
 
-func TestFindService(t *testing.T) {
-	deployment := parseExample(t, string(ExampleFile))
+func TestFindServiceTakesTheInnermostRange(t *testing.T) {
+	const added = `
+services:
+  - {addresses: 203.0.113.2, persona: debian, ports: {"*": raw, 20-30: telnet, 0x50: ssh}}
+  - {addresses: 203.0.113.2, persona: debian, ports: {24-26: modbus, 65000-65535: mysql}}
+`
+	deployment := parseExample(t, strings.Replace(string(ExampleFile), "\nservices:\n", added, 1))
 	for target, expected := range map[string]string{
 		"203.0.113.0:22": "ssh", "203.0.113.15:25": "smtp", "[::ffff:203.0.113.1]:22": "ssh",
 		"203.0.113.16:22": "", "203.0.113.1:23": "", "[2001:db8::1]:22": "",
+		"203.0.113.2:1": "raw", "203.0.113.2:19": "raw", "203.0.113.2:20": "telnet", "203.0.113.2:22": "ssh", "203.0.113.2:24": "modbus",
+		"203.0.113.2:25": "smtp", "203.0.113.2:30": "telnet", "203.0.113.2:31": "raw", "203.0.113.2:80": "ssh", "203.0.113.2:65535": "mysql",
 	} {
-		if _, protocol, ok := deployment.FindService(netip.MustParseAddrPort(target)); protocol != expected || ok != (expected != "") {
-			t.Errorf("FindService(%s) = %q, %t, expected %q", target, protocol, ok, expected)
+		if endpoint, ok := deployment.FindService(netip.MustParseAddrPort(target)); endpoint.Protocol != expected || ok != (expected != "") {
+			t.Errorf("FindService(%s) = %+v, %t, expected %q", target, endpoint, ok, expected)
+		}
+	}
+}
+
+func TestOperatorsTelnetReplacesTheBuiltInOne(t *testing.T) {
+	for definition, expected := range map[string]string{"": "ssh", "protocols: {telnet: {request: {type: line}, reply: {type: line}}}": "telnet"} {
+		deployment := parseExample(t, string(ExampleFile)+definition)
+		if actual := deployment.GetDecoyProtocol("telnet"); actual != expected || slices.Contains(deployment.ListProtocols(), "telnet") != (definition != "") {
+			t.Errorf("with %q, the decoys of telnet have %q among %q, expected %q", definition, actual, deployment.ListProtocols(), expected)
 		}
 	}
 }

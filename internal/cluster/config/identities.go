@@ -6,6 +6,7 @@ import (
 	"runtime"
 
 	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol/generic"
 )
 
 // ListKeyedServices returns the services whose RSA keys are prepared in advance.
@@ -16,6 +17,9 @@ func (d *Deployment) ListKeyedServices(findPersona func(name string) *persona.Pe
 		address := service.Addresses.First
 		for count := 0; count < addressLimit && service.Addresses.Contains(address); count++ {
 			for _, protocolName := range service.Ports {
+				if protocolName == generic.RawName {
+					continue
+				}
 				services = append(services, persona.Service{Persona: findPersona(service.Persona), Address: address, Protocol: protocolName})
 			}
 			address = address.Next()

@@ -6,20 +6,21 @@ import (
 	"slices"
 
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/generic"
 )
 
 // slotProtocols are those that one sandbox can serve together. The first that an address has names its visits.
 var slotProtocols = []string{"ssh", "postgres", "mysql"}
 
-// listenerLimit bounds the ports that a slot shows.
-const listenerLimit = 32
+// listenerLimit bounds the ports that a slot shows, and rangeListenerLimit those of one range.
+const listenerLimit, rangeListenerLimit = 32, 8
 
 // ListListeners returns the ports of address in ascending order, or nil if they have only one protocol.
 func (d *Deployment) ListListeners(address netip.Addr) (listeners []protocol.Listener) {
 	for _, service := range d.Services {
 		if service.Addresses.Contains(address) {
-			for port, name := range service.Ports {
-				listeners = append(listeners, protocol.Listener{Port: port, Protocol: name})
+			for ports, name := range service.Ports {
+				listeners = append(listeners, d.listRangeListeners(address, ports, name)...)
 			}
 		}
 	}
@@ -28,6 +29,19 @@ func (d *Deployment) ListListeners(address netip.Addr) (listeners []protocol.Lis
 	}
 	slices.SortFunc(listeners, func(a, b protocol.Listener) int { return cmp.Compare(a.Port, b.Port) })
 	return listeners[:min(len(listeners), listenerLimit)]
+}
+
+// listRangeListeners omits a raw range, which stands for no server.
+func (d *Deployment) listRangeListeners(address netip.Addr, ports PortRange, protocolName string) (listeners []protocol.Listener) {
+	if protocolName == generic.RawName && !ports.IsSingle() {
+		return nil
+	}
+	for port := int(ports.First); port <= min(int(ports.Last), int(ports.First)+rangeListenerLimit-1); port++ {
+		if endpoint, _ := d.FindService(netip.AddrPortFrom(address, uint16(port))); endpoint.Ports == ports {
+			listeners = append(listeners, protocol.Listener{Port: uint16(port), Protocol: protocolName})
+		}
+	}
+	return listeners
 }
 
 // ListSlotProtocols returns the protocols of listeners that one sandbox can serve together. The first names their visit.

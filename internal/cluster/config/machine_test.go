@@ -11,8 +11,8 @@ import (
 func TestOnlyAnAddressWithSeveralProtocolsHasListeners(t *testing.T) {
 	first, second := netip.MustParseAddr("203.0.113.1"), netip.MustParseAddr("203.0.113.2")
 	deployment := Deployment{Services: []Service{
-		{Addresses: AddressRange{first, second}, Ports: map[uint16]string{2222: "ssh", 22: "ssh"}},
-		{Addresses: AddressRange{second, second}, Ports: map[uint16]string{5432: "postgres", 25: "smtp"}},
+		{Addresses: AddressRange{first, second}, Ports: Ports{NewPort(2222): "ssh", NewPort(22): "ssh", AllPorts: "raw"}},
+		{Addresses: AddressRange{second, second}, Ports: Ports{NewPort(5432): "postgres", NewPort(25): "smtp"}},
 	}}
 	if listeners := deployment.ListListeners(first); listeners != nil {
 		t.Errorf("%s has the listeners %v, expected none", first, listeners)

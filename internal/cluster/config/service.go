@@ -14,18 +14,42 @@ import (
 type Service struct {
 	Addresses AddressRange `yaml:"addresses" json:"addresses"`
 	Persona   string       `yaml:"persona" json:"persona"`
-	// Ports maps each port to the name of its protocol.
-	Ports map[uint16]string `yaml:"ports" json:"ports"`
+	Ports     Ports        `yaml:"ports" json:"ports"`
 }
 
-// FindService returns the persona and protocol that answer on target.
-func (d *Deployment) FindService(target netip.AddrPort) (persona, protocol string, ok bool) {
-	for _, service := range d.Services {
-		if protocol, ok := service.Ports[target.Port()]; ok && service.Addresses.Contains(target.Addr()) {
-			return service.Persona, protocol, true
+// HashesAddressesOnly reports whether a range that contains port has a protocol with that trait.
+func (s Service) HashesAddressesOnly(port uint16) bool {
+	for ports, protocolName := range s.Ports {
+		if ports.Contains(port) && adapters.GetDescriptor(protocolName).HashesAddressesOnly {
+			return true
 		}
 	}
-	return "", "", false
+	return false
+}
+
+// Endpoint is what answers on one port of a public address.
+type Endpoint struct {
+	Persona, Protocol string
+	// Ports is the innermost range that has the port.
+	Ports PortRange
+}
+
+// FindService returns what answers on target.
+func (d *Deployment) FindService(target netip.AddrPort) (found Endpoint, ok bool) {
+	for _, service := range d.Services {
+		if !service.Addresses.Contains(target.Addr()) {
+			continue
+		}
+		if protocolName, ok := service.Ports[NewPort(target.Port())]; ok {
+			return Endpoint{Persona: service.Persona, Protocol: protocolName, Ports: NewPort(target.Port())}, true
+		}
+		for ports, protocolName := range service.Ports {
+			if ports.Contains(target.Port()) && (!ok || found.Ports.containsRange(ports)) {
+				found, ok = Endpoint{Persona: service.Persona, Protocol: protocolName, Ports: ports}, true
+			}
+		}
+	}
+	return found, ok
 }
 
 // ListServiceProtocols returns the protocols that a port can have: the built-in ones and the operator's.
@@ -84,12 +108,10 @@ func (s Service) validate(v validator) {
 	if len(s.Ports) == 0 {
 		v.selectPath("ports").reportf("service has no ports")
 	}
-	for _, port := range sortKeys(s.Ports) {
-		if port == 0 {
-			v.selectPath("ports", port).reportf("port is 0, expected 1 to 65535")
-		}
-		v.selectPath("ports", port).requireProtocol(v.deployment.GetDecoyProtocol(s.Ports[port]))
+	for _, ports := range s.Ports.ListRanges() {
+		v.selectPath("ports", ports).requireProtocol(v.deployment.GetDecoyProtocol(s.Ports[ports]))
 	}
+	s.Ports.validateOverlap(v.selectPath("ports"), s.Ports, s.Addresses, true)
 }
 
 // validateOverlap enforces one persona per address and one protocol per port.
@@ -100,11 +122,7 @@ func (s Service) validateOverlap(v validator, earlier Service) {
 	if s.Persona != earlier.Persona {
 		v.selectPath("addresses").reportf("addresses %s overlap %s, which have persona %q", s.Addresses, earlier.Addresses, earlier.Persona)
 	}
-	for _, port := range sortKeys(s.Ports) {
-		if _, ok := earlier.Ports[port]; ok {
-			v.selectPath("ports", port).reportf("port %d is already defined for addresses %s", port, earlier.Addresses)
-		}
-	}
+	s.Ports.validateOverlap(v.selectPath("ports"), earlier.Ports, earlier.Addresses, false)
 }
 
 // AddressRange is an inclusive range of addresses of one family. Its text is an

@@ -109,6 +109,12 @@ func MatchDestinationPort(port uint16) Clause {
 	return append(LoadPayload(expr.PayloadBaseTransportHeader, 2, 2), MatchValue(binary.BigEndian.AppendUint16(nil, port)...)...)
 }
 
+// MatchDestinationPorts matches the ports from first to last. It must follow MatchTransport.
+func MatchDestinationPorts(first, last uint16) Clause {
+	encode := func(port uint16) []byte { return binary.BigEndian.AppendUint16(nil, port) }
+	return append(LoadPayload(expr.PayloadBaseTransportHeader, 2, 2), &expr.Range{Op: expr.CmpOpEq, Register: Register, FromData: encode(first), ToData: encode(last)})
+}
+
 // MatchDestinationRange matches destination addresses from first to last.
 func MatchDestinationRange(first, last netip.Addr) Clause {
 	family := GetFamily(first)

@@ -23,7 +23,7 @@ func (f Flow) findShard() int { return flowtable.FindShard(f.Source.Addr(), f.Ta
 func findAssignedProxy(assignment flowtable.Assignment, services []config.Service, flow Flow) flowtable.Proxy {
 	key := slices.Concat(flow.Source.Addr().AsSlice(), flow.Target.Addr().AsSlice())
 	hashesAddressesOnly := slices.ContainsFunc(services, func(service config.Service) bool {
-		return service.Addresses.Contains(flow.Target.Addr()) && flowtable.HashesAddressesOnly(service.Ports[flow.Target.Port()])
+		return service.Addresses.Contains(flow.Target.Addr()) && service.HashesAddressesOnly(flow.Target.Port())
 	})
 	if !hashesAddressesOnly {
 		key = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(key, flow.Source.Port()), flow.Target.Port())

@@ -206,8 +206,8 @@ func (e *Endpoint) addDeliveryRules(prerouting, input nftrule.Chain, services []
 	classify := e.tunnel.table.AddChain(nftables.Chain{Name: "classify"})
 	prerouting.AddRule(matchTunnelInput, matchTCP, nftrule.GoTo(classify))
 	for _, service := range services {
-		for port := range service.Ports {
-			classify.AddRule(matchTCP, nftrule.MatchDestinationPort(port),
+		for ports := range service.Ports {
+			classify.AddRule(matchTCP, nftrule.MatchDestinationPorts(ports.First, ports.Last),
 				nftrule.MatchDestinationRange(service.Addresses.First, service.Addresses.Last), nftrule.GoTo(redirect))
 		}
 	}

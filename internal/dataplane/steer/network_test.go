@@ -47,7 +47,7 @@ func buildTestNetworkWith(t testing.TB, buildNode func(name string, hostNumber i
 	for _, prefix := range []string{"100.64.0.0/24", "2001:db8:64::/64"} {
 		addresses, err := config.ParseAddressRange(prefix)
 		testenv.RequireNoError(t, err)
-		n.deployment.Services = append(n.deployment.Services, config.Service{Addresses: addresses, Ports: map[uint16]string{22: "ssh", 5432: "postgres"}})
+		n.deployment.Services = append(n.deployment.Services, config.Service{Addresses: addresses, Ports: config.Ports{config.NewPort(22): "ssh", config.NewPort(5432): "postgres"}})
 	}
 	n.flowSwitch = n.addNamespace("link add inside up mtu 9000 type bridge", "address add 10.0.0.1/24 dev inside", "address add fd00::1/64 dev inside nodad")
 	n.runInside(n.flowSwitch, namespace.DisableBridgeFiltering)

@@ -92,7 +92,7 @@ func (s *flowSwitch) listStaleFlows(ctx context.Context) (stale []Flow, isComple
 	}
 	deployment := s.getState().Deployment
 	return slices.DeleteFunc(stale, func(flow Flow) bool { // The table has the machine's own connections too.
-		_, _, isService := deployment.FindService(flow.Target)
+		_, isService := deployment.FindService(flow.Target)
 		return !isService
 	}), isComplete
 }

@@ -123,9 +123,9 @@ func (r switchRules) addSteeringRules(table *nftrule.Table, steer nftrule.Chain)
 	hashFlow, hashAddresses := addAssignmentChains(table, r.assignment)
 	for _, service := range r.services {
 		matchService := append(nftrule.MatchDestinationRange(service.Addresses.First, service.Addresses.Last), matchTCP...)
-		for port, protocol := range service.Ports {
+		for ports, protocol := range service.Ports {
 			if flowtable.HashesAddressesOnly(protocol) {
-				unassigned.AddRule(matchService, nftrule.MatchDestinationPort(port), nftrule.GoTo(hashAddresses))
+				unassigned.AddRule(matchService, nftrule.MatchDestinationPorts(ports.First, ports.Last), nftrule.GoTo(hashAddresses))
 			}
 		}
 		steer.AddRule(matchService, nftrule.GoTo(locate))

@@ -101,6 +101,9 @@ func (a *admission) countConnections() int {
 
 // admitConnection returns the label of the failure metric with its error.
 func (c *connection) admitConnection() (cause string, err error) {
+	if c.probe != probeNone { // probeLimiter has counted it.
+		return "", nil
+	}
 	if err := c.server.pressure.WaitForTurn(c.socket.ctx, c.getSourceKey()); err != nil {
 		return "overload", err
 	}
@@ -108,8 +111,10 @@ func (c *connection) admitConnection() (cause string, err error) {
 }
 
 func (c *connection) releaseAdmission() {
-	c.server.admission.releaseOccupant(c)
-	c.server.pressure.ObserveDeparture()
+	if c.probe == probeNone {
+		c.server.admission.releaseOccupant(c)
+		c.server.pressure.ObserveDeparture()
+	}
 }
 
 func (c *connection) getSourceKey() netip.Addr {

@@ -44,6 +44,7 @@ type connection struct {
 	handoffEndTime atomic.Pointer[time.Time]
 	visit          visitState
 	ruleSession    rules.Session
+	probe          probeKind
 	// arrivalTime is when this proxy accepted or adopted the connection.
 	arrivalTime time.Time
 	isProbing   atomic.Bool
@@ -62,8 +63,16 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 	current := s.settings.Load()
 	tuple := rawtcp.GetTuple(socket).Reverse()
 	source, target := tuple.Source, tuple.Destination
-	personaName, protocolName, found := current.deployment.FindService(target)
-	if !found || !s.capture.AdmitsSource(source.Addr()) || !s.waitUntilServing(ctx) {
+	endpoint, found := current.deployment.FindService(target)
+	personaName, protocolName, probe := endpoint.Persona, endpoint.Protocol, current.classifyProbe(endpoint)
+	if probe != probeNone {
+		release, isAdmitted := s.admitProbe(source.Addr(), current)
+		if !isAdmitted {
+			s.gate.Reject(socket)
+			return
+		}
+		defer release()
+	} else if !found || !s.capture.AdmitsSource(source.Addr()) || !s.waitUntilServing(ctx) {
 		if found {
 			s.metrics.rejections.Increment("capture")
 		}
@@ -81,6 +90,7 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 		Source: source, Target: target, StartTime: time.Now(), Seed: rand.Uint64(), GrantsCredits: true,
 		HasExternalMachines: current.hasExternalMachines(personaName, protocolName), OmitsPayloads: current.deployment.ReturnTTL == 0,
 	}, s.capture.OpenStream(sessionID))
+	c.probe = probe
 	s.metrics.sessions.Increment(connect.Protocol)
 	c.Record(connect)
 	c.closeLog(c.runSession(ctx, socket))
@@ -143,6 +153,11 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 	}
 	defer c.socket.Close()
 	defer c.trackConnection(ctx)()
+	if c.probe == probeRecorded {
+		return c.recordProbe()
+	} else if c.probe == probeRelayed {
+		defer time.AfterFunc(relayedProbeTimeout, func() { c.abortSession(errProbeTimeout) }).Stop()
+	}
 	if c.identity, err = c.server.identities.Get(c.profile.persona, c.binding.Target.Addr()); err != nil {
 		slog.Error("no identity", "target", c.binding.Target, "error", err)
 		return err.Error()

@@ -17,23 +17,24 @@ type metrics struct {
 	sessions, rejections, handoffs, aborts, commits, votes monitor.CounterSet
 	archives                                               monitor.CounterSet
 	handoffStall, captureWait                              prometheus.Observer
-	fastHandoffs, departures                               prometheus.Counter
+	fastHandoffs, departures, droppedProbes                prometheus.Counter
 }
 
 func (s *server) registerMetrics(m *monitor.Monitor) {
 	latencyBounds := []float64{0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.025, 0.05, 0.1, 0.25, 1, 5}
 	captureWait := m.NewHistogram("capture_wait_seconds", "Time for which a write to an attacker waited for the capture log.", latencyBounds...)
 	s.metrics = metrics{
-		sessions:     m.NewCounterSet("sessions_total", "Attacker connections.", "protocol", s.settings.Load().deployment.ListServiceProtocols()...),
-		rejections:   m.NewCounterSet("sessions_failed_total", "Connections that the proxy refused or lost by its own fault.", "cause", "limit", "overload", "evicted", "decoy", "visit", "capture", "panic"),
-		handoffs:     m.NewCounterSet("handoffs_total", "Escalations by their first outcome.", "outcome", "committed", "aborted"),
-		aborts:       m.NewCounterSet("handoff_aborts_total", "Aborted handoffs.", "cause", "divergence", "hold timeout", "no slot", "pinned", "attacker"),
-		commits:      m.NewCounterSet("commits_total", "Changes of a session's primary decoy.", "cause", event.CauseHandoff, event.CauseVote, event.CauseFailover),
-		votes:        m.NewCounterSet("votes_total", "Multicast exchanges.", "outcome", "clean", "fallback"),
-		archives:     m.NewCounterSet("slot_archives_total", "Archives of departed visits' slots.", "outcome", "saved", "failed", "restored"),
-		fastHandoffs: m.NewCounter("handoffs_within_20ms_total", "Escalations that committed within 20 ms."),
-		departures:   m.NewCounter("handoff_departures_total", "Sessions that ended within 2 s of the first outcome of their escalation."),
-		handoffStall: m.NewHistogram("handoff_stall_seconds", "Time from an escalation to its first outcome.", latencyBounds...),
+		sessions:      m.NewCounterSet("sessions_total", "Attacker connections.", "protocol", s.settings.Load().deployment.ListServiceProtocols()...),
+		rejections:    m.NewCounterSet("sessions_failed_total", "Connections that the proxy refused or lost by its own fault.", "cause", "limit", "overload", "evicted", "decoy", "visit", "capture", "panic"),
+		handoffs:      m.NewCounterSet("handoffs_total", "Escalations by their first outcome.", "outcome", "committed", "aborted"),
+		aborts:        m.NewCounterSet("handoff_aborts_total", "Aborted handoffs.", "cause", "divergence", "hold timeout", "no slot", "pinned", "attacker"),
+		commits:       m.NewCounterSet("commits_total", "Changes of a session's primary decoy.", "cause", event.CauseHandoff, event.CauseVote, event.CauseFailover),
+		votes:         m.NewCounterSet("votes_total", "Multicast exchanges.", "outcome", "clean", "fallback"),
+		archives:      m.NewCounterSet("slot_archives_total", "Archives of departed visits' slots.", "outcome", "saved", "failed", "restored"),
+		droppedProbes: m.NewCounter("probes_dropped_total", "Raw connections beyond the limits for scans, which are not logged."),
+		fastHandoffs:  m.NewCounter("handoffs_within_20ms_total", "Escalations that committed within 20 ms."),
+		departures:    m.NewCounter("handoff_departures_total", "Sessions that ended within 2 s of the first outcome of their escalation."),
+		handoffStall:  m.NewHistogram("handoff_stall_seconds", "Time from an escalation to its first outcome.", latencyBounds...),
 		captureWait: prometheus.ObserverFunc(func(seconds float64) {
 			captureWait.Observe(seconds)
 			s.pressure.ObserveLogWait(time.Duration(seconds * float64(time.Second)))

@@ -7,6 +7,7 @@ import (
 
 	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/protocol/generic"
 )
 
 const (
@@ -34,11 +35,14 @@ func (s *server) isReady() bool {
 // checkServices reports a service on which no session can start. Switches ignore
 // that, since the proxy still serves the others.
 func (s *server) checkServices() error {
-	deployment := s.settings.Load().deployment
-	for _, service := range deployment.Services {
+	current := s.settings.Load()
+	for _, service := range current.deployment.Services {
 		for port, protocolName := range service.Ports {
-			if protocolName = deployment.GetDecoyProtocol(protocolName); !s.decoys.CanStartSession(service.Persona, protocolName) {
-				return fmt.Errorf("no cheap %s decoy of the persona %q is available for port %d", protocolName, service.Persona, port)
+			if protocolName == generic.RawName && !current.hasRawDecoys[service.Persona] {
+				continue
+			}
+			if protocolName = current.deployment.GetDecoyProtocol(protocolName); !s.decoys.CanStartSession(service.Persona, protocolName) {
+				return fmt.Errorf("no cheap %s decoy of the persona %q is available for port %s", protocolName, service.Persona, port)
 			}
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/adapters"
+	"decoysplice/internal/protocol/generic"
 	"decoysplice/internal/protocol/verify"
 	"decoysplice/internal/session/pace"
 )
@@ -33,6 +34,8 @@ type settings struct {
 	wholeExternalHosts []config.DecoyHost
 	// nodes is keyed by name.
 	nodes map[string]config.Node
+	// hasRawDecoys is keyed by persona.
+	hasRawDecoys map[string]bool
 	// readOnlyPatterns has the generic protocols with a read_only setting.
 	readOnlyPatterns map[string]*regexp.Regexp
 	// slotSupport has the results of servesInOneSlot.
@@ -51,7 +54,7 @@ func loadSettings(state control.State, previous *settings) (*settings, error) {
 	deployment := state.Deployment
 	loaded := &settings{deployment: deployment, adapters: adapters.New(deployment.Protocols), profiles: map[string]profile{}}
 	loaded.allowsReservation, loaded.slotSupport = allowsReservation(deployment), &sync.Map{}
-	loaded.externalDecoys = map[string]bool{}
+	loaded.externalDecoys, loaded.hasRawDecoys = map[string]bool{}, map[string]bool{}
 	for _, host := range deployment.ListDecoyHosts() {
 		if host.External != nil && host.IsSingleSlot() {
 			loaded.wholeExternalHosts = append(loaded.wholeExternalHosts, host)
@@ -59,6 +62,9 @@ func loadSettings(state control.State, previous *settings) (*settings, error) {
 		for _, decoy := range host.Decoys {
 			if host.External != nil {
 				loaded.externalDecoys[decoy.Name] = true
+			}
+			if decoy.Tier == protocol.Cheap && host.External != nil && host.ServesProtocol(decoy, generic.RawName) {
+				loaded.hasRawDecoys[decoy.Persona] = true
 			}
 		}
 	}

@@ -2,6 +2,8 @@ package wire
 
 import (
 	"encoding/hex"
+	"unicode"
+	"unicode/utf8"
 
 	"decoysplice/internal/protocol"
 )
@@ -14,4 +16,15 @@ func ReplaceHex(data []byte, replace func(protocol.Value) []byte) []byte {
 		return decoded
 	}
 	return text
+}
+
+// IsMostlyBinary reports whether more than a quarter of data is invalid UTF-8 or control characters other than white space.
+func IsMostlyBinary(data []byte) bool {
+	var binaryCount int
+	for _, character := range string(data) {
+		if character == utf8.RuneError || unicode.IsControl(character) && !unicode.IsSpace(character) {
+			binaryCount++
+		}
+	}
+	return binaryCount > len(data)/4
 }
