@@ -12,7 +12,7 @@ Fixed for evictions, for a stop or a crash of the host's process, and by [archiv
 - **Fix for a crash:** a retained slot has a record in the store. For a sandbox it names a listening socket that process 1 holds. If its control socket closes, process 1 ends the programs and waits, and the host's next process connects and saves the files. For a controller, the record holds the memory, and is replaced before each reply. Records are not synced, so those of an earlier boot are ignored. One that cannot be written is removed.
 - **Fix for long paths:** from 1,024 bytes on, an archive has a directory's files in a nested tree with relative paths. Earlier archives are read unchanged.
 - **Fix for `MEMORY` tables:** their rows are written to files before a snapshot or a shutdown, and loaded after the start, without triggers. `CHECKSUM TABLE` must then agree. Only the archive's header makes a dump valid, so a crash never revives an older one. A first version wrote the columns as they are, which did not load again; strings are now hexadecimal.
-- **Fix for `MEMORY` tables at a crash:** process 1 runs that dump by itself before it ends the programs, for up to 10 s. The record has a random id, which only a complete dump writes to the files. The first version failed in a lab: without a seccomp listener, the server's `opendir` returns `ENOSYS`. Process 1 now keeps a copy of the listener, and lets `openat` continue meanwhile.
+- **Fix for `MEMORY` tables at a crash:** process 1 runs that dump by itself before it ends the programs, for up to 15 s. The record has a random id, which only a complete dump writes to the files. The first version failed in a lab: without a seccomp listener, the server's `opendir` returns `ENOSYS`. Process 1 now keeps a copy of the listener, and lets `openat` continue meanwhile. The second failed in 3 of 10 runs, each with a snapshot under way at the crash, so the dump now waits for that snapshot's scripts.
 - **Fix for a full disk:** a snapshot was staged in the same store, so a slot that could not be suspended got no archive either. What the disk does not take now passes through memory, 256 MiB for all snapshots of a host.
 - **Open:** a slot is lost, and its visit refused, in the cases of the table below. None gives an older state.
 - **Rejected for a suspension:** copying a running database, whose crash recovery empties unlogged tables and advances sequences; and tar, for which Go writes no sparse files or sockets.

@@ -17,7 +17,7 @@ import (
 )
 
 // crashDumpTimeout is longer than flushTimeout, since all slots of a host dump at once.
-const crashDumpTimeout = 10 * time.Second
+const crashDumpTimeout = 15 * time.Second
 
 // recoveryState keeps a slot's decoy.RecoveryRecord current. The zero value has no record.
 type recoveryState struct {

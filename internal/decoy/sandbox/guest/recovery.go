@@ -1,6 +1,8 @@
 package guest
 
 import (
+	"maps"
+	"slices"
 	"syscall"
 	"time"
 
@@ -69,11 +71,22 @@ func (g *guest) waitForNextMachine() bool {
 
 // runDump leaves a program that exceeds timeout to shutDown. Its files show whether it has succeeded.
 func (g *guest) runDump(dump control.Start, timeout time.Duration) {
+	g.waitForScripts(timeout / 2) // That of an interrupted snapshot takes the same locks, and writes the same files.
 	pid, err := startWithoutStreams(control.Shell, dump.Arguments, dump.Environment, &syscall.SysProcAttr{Setsid: true, Credential: g.buildCredential(dump.Account)})
-	for deadline := time.Now().Add(timeout); err == nil && time.Now().Before(deadline); {
-		if exitedPID, _ := unix.Wait4(pid, nil, unix.WNOHANG, nil); exitedPID != 0 {
-			return
-		}
+	if err == nil {
+		g.children[pid] = child{pidDescriptor: -1, isScript: true}
+		g.waitForScripts(timeout)
+	}
+}
+
+func (g *guest) hasScripts() bool {
+	g.reapChildren()
+	return slices.ContainsFunc(slices.Collect(maps.Values(g.children)), func(running child) bool { return running.isScript })
+}
+
+// waitForScripts answers the intercepted calls meanwhile.
+func (g *guest) waitForScripts(timeout time.Duration) {
+	for deadline := time.Now().Add(timeout); g.hasScripts() && time.Now().Before(deadline); {
 		var entries []unix.PollFd
 		for _, listener := range g.recovery.seccompListeners {
 			entries = append(entries, unix.PollFd{Fd: int32(listener), Events: unix.POLLIN})

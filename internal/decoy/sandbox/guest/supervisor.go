@@ -17,6 +17,8 @@ type child struct {
 	processID uint64
 	// pidDescriptor is -1 if it could not be opened.
 	pidDescriptor int
+	// isScript is true for a script of the machine, as opposed to a visit's program.
+	isScript bool
 }
 
 // run never returns. The guest has one goroutine, on the main thread, because the
@@ -93,7 +95,7 @@ func (g *guest) startProcess(request *control.Start, stdio []int) {
 		return
 	}
 	pidDescriptor, _ := unix.PidfdOpen(pid, 0) // without it, the child is reaped as an orphan is
-	g.children[pid] = child{request.ProcessID, pidDescriptor}
+	g.children[pid] = child{request.ProcessID, pidDescriptor, request.SharesSession}
 	if hasTerminal {
 		g.loginPIDs[request.Login.TerminalIndex] = pid
 		writeLoginRecord(request.Login, pid)
