@@ -29,18 +29,18 @@ const (
 
 // egressLog is an agent's own stream in the capture log.
 type egressLog struct {
-	writer   *writer.Writer
+	writer   *spool.CellRouter
 	spool    *spool.Spool
 	attempts monitor.CounterSet
 	limiter  *egress.Limiter
 }
 
 func openEgressLog(member *control.Member, process roleProcess) egressLog {
-	output := writer.New(writer.Options{Machine: process.node.Machine, Position: rand.Float64(), KeepsNodes: true, TLS: process.credentials.ClientConfig(pki.RoleCapture)})
+	output := spool.NewCellRouter(writer.Options{Machine: process.node.Machine, Position: rand.Float64(), KeepsNodes: true, TLS: process.credentials.ClientConfig(pki.RoleCapture)})
 	var captures []config.Capture
 	member.Watch(func(state control.State) {
 		captures = state.Deployment.SelectAgentCaptures(process.node, captures)
-		output.SetNodes(captures)
+		output.SetNodes(captures, state.Deployment.Captures)
 	})
 	output.RegisterMetrics(process.monitor)
 	attempts := process.monitor.NewCounterSet("egress_events_total", "Logged attempts of decoys to reach other hosts.", "action", egress.Blocked, egress.Sinkholed)

@@ -41,6 +41,20 @@ func NewSessionID() SessionID {
 	return id
 }
 
+// CellTag is the config.ComputeCellTag of the cell that logs a session.
+type CellTag uint16
+
+const cellTagOffset = 13
+
+// WithCellTag replaces 16 of the random bits of id.
+func (id SessionID) WithCellTag(tag CellTag) SessionID {
+	binary.BigEndian.PutUint16(id[cellTagOffset:], uint16(tag))
+	return id
+}
+
+// GetCellTag returns random bits unless id is a result of WithCellTag.
+func (id SessionID) GetCellTag() CellTag { return CellTag(binary.BigEndian.Uint16(id[cellTagOffset:])) }
+
 // GetFirstSessionID returns the lowest identifier of the millisecond of startTime.
 func GetFirstSessionID(startTime time.Time) (id SessionID) {
 	binary.BigEndian.PutUint64(id[:], uint64(max(startTime.UnixMilli(), 0))<<16)

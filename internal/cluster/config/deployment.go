@@ -54,6 +54,7 @@ type Deployment struct {
 	Proxies     []Proxy      `yaml:"proxies"`
 	Captures    []Capture    `yaml:"captures"`
 	Agents      []Agent      `yaml:"agents"`
+	Indexers    []Indexer    `yaml:"indexers,omitempty"`
 
 	// DrainedCells names the cells that get no new sessions. It comes from the controllers.
 	DrainedCells []string `yaml:"-"`

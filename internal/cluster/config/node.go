@@ -77,7 +77,7 @@ func Find[T any, P section[T]](entries []T, name string) (T, error) {
 
 // ListNodes returns the nodes of all roles.
 func (d *Deployment) ListNodes() []Node {
-	return slices.Concat(listNodes(d.Controllers), listNodes(d.Switches), listNodes(d.Proxies), listNodes(d.Captures), listNodes(d.Agents))
+	return slices.Concat(listNodes(d.Controllers), listNodes(d.Switches), listNodes(d.Proxies), listNodes(d.Captures), listNodes(d.Agents), listNodes(d.Indexers))
 }
 
 // FindNode returns the node of any role that has the given name.
@@ -121,11 +121,16 @@ func (d *Deployment) validateNodes(v validator) {
 	validateSection(v, registry, "proxies", pki.RoleProxy, d.Proxies)
 	validateSection(v, registry, "captures", pki.RoleCapture, d.Captures)
 	validateSection(v, registry, "agents", pki.RoleAgent, d.Agents)
+	if len(d.Indexers) > 0 {
+		validateSection(v, registry, "indexers", pki.RoleIndexer, d.Indexers)
+	}
 	for index, controller := range d.Controllers {
 		registry.reserveAddress(v.selectPath("controllers", index, "peer_port"), controller.PeerAddress(), controller.Name)
 	}
 	d.validateTunnelEndpoints(v)
 	d.validateCells(v)
+	d.validateCellTags(v.selectPath("proxies"))
+	d.validateIndexers(v.selectPath("indexers"))
 	if !v.skipsDecoys {
 		d.validateDecoys(v.selectPath("agents"))
 	}

@@ -36,6 +36,8 @@ func (d *Deployment) ListPendingRestarts(previous *Deployment) (restarts []Pendi
 	addNames("pki_directory", d.PKIDirectory != previous.PKIDirectory, listNames(d.ListNodes())...)
 	addNames("identity_directory", d.IdentityDirectory != previous.IdentityDirectory, proxies...)
 	addNames("sinkhole_directory", d.SinkholeDirectory != previous.SinkholeDirectory, slices.Concat(agents, hosts)...)
+	addNames("return_ttl", len(d.Indexers) > 0 && d.ReturnTTL != previous.ReturnTTL, listNames(listNodes(d.Indexers))...)
+	addNames("retention", len(d.Indexers) > 0 && d.Storage.Retention != previous.Storage.Retention, listNames(listNodes(d.Indexers))...)
 	addNames("tunnel_port", d.Steering.TunnelPort != previous.Steering.TunnelPort, slices.Concat(switches, proxies)...)
 	addNames("mtu", d.Steering.MTU != previous.Steering.MTU, slices.Concat(switches, proxies)...)
 	addNames("lease_grace_period", d.Sessions.LeaseGracePeriod != previous.Sessions.LeaseGracePeriod, slices.Concat(proxies, agents)...)

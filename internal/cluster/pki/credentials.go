@@ -28,6 +28,7 @@ const (
 	RoleProxy      Role = "proxy"
 	RoleCapture    Role = "capture"
 	RoleAgent      Role = "agent"
+	RoleIndexer    Role = "indexer"
 	RoleOperator   Role = "operator"
 	RoleAnalyst    Role = "analyst"
 	RoleMonitor    Role = "monitor"

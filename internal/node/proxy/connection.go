@@ -13,6 +13,7 @@ import (
 	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/writer"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/dataplane/rawtcp"
@@ -84,7 +85,7 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 	if decoyProtocol := current.deployment.GetDecoyProtocol(protocolName); decoyProtocol != protocolName {
 		frontend, protocolName, connect.DecoyProtocol = protocolName, decoyProtocol, decoyProtocol
 	}
-	sessionID := record.NewSessionID()
+	sessionID := record.NewSessionID().WithCellTag(record.CellTag(config.ComputeCellTag(s.placement.Load().Cell)))
 	c := s.newConnection(ctx, current, socket, protocol.Binding{
 		SessionID: sessionID.String(), Protocol: protocolName, Frontend: frontend, Persona: personaName,
 		Source: source, Target: target, StartTime: time.Now(), Seed: rand.Uint64(), GrantsCredits: true,

@@ -13,7 +13,7 @@ import (
 
 var valueBucketName = []byte("values")
 
-// database is a spool's file. It has a bucket of batches for each lane, and one of values.
+// database is a spool's file. It has a bucket of batches for each queue, and one of values.
 type database struct {
 	// file is nil if it cannot be opened.
 	file *bbolt.DB
@@ -21,14 +21,16 @@ type database struct {
 
 // changeSet is the content of one transaction.
 type changeSet struct {
-	batches [record.LaneCount][]record.Batch
+	batches map[queueKey][]record.Batch
 	// values has "" for a removed key.
 	values map[string]string
-	// forwardedKeys has the key up to which each lane's batches are removed.
-	forwardedKeys [record.LaneCount]uint64
+	// forwardedKeys has the key up to which each queue's batches are removed.
+	forwardedKeys map[queueKey]uint64
 }
 
-func getBucketName(lane record.Lane) []byte { return []byte(lane.String()) }
+func newChangeSet() changeSet {
+	return changeSet{batches: map[queueKey][]record.Batch{}, values: map[string]string{}, forwardedKeys: map[queueKey]uint64{}}
+}
 
 func encodeKey(key uint64) []byte { return binary.BigEndian.AppendUint64(nil, key) }
 
@@ -39,7 +41,7 @@ func openDatabase(path string, isReadOnly bool) (d database, err error) {
 		err = boltfile.Update(d.file, func(transaction *bbolt.Tx) error {
 			_, err := transaction.CreateBucketIfNotExists(valueBucketName)
 			for lane := range record.LaneCount {
-				_, laneErr := transaction.CreateBucketIfNotExists(getBucketName(lane))
+				_, laneErr := transaction.CreateBucketIfNotExists(queueKey{lane: lane}.getBucketName())
 				err = errors.Join(err, laneErr)
 			}
 			return err
@@ -60,8 +62,34 @@ func (d database) closeFile() error {
 
 func (d database) viewBucket(name []byte, view func(*bbolt.Bucket) error) error {
 	return boltfile.CatchCorruption(func() error {
-		return d.file.View(func(transaction *bbolt.Tx) error { return view(transaction.Bucket(name)) })
+		return d.file.View(func(transaction *bbolt.Tx) error {
+			if bucket := transaction.Bucket(name); bucket != nil {
+				return view(bucket)
+			}
+			return nil // The queue's first batch has not been stored yet.
+		})
 	})
+}
+
+// listQueues returns those of the agent's own cell even after an error.
+func (d database) listQueues() (keys []queueKey, err error) {
+	for lane := range record.LaneCount {
+		keys = append(keys, queueKey{lane: lane})
+	}
+	if d.file == nil {
+		return keys, nil
+	}
+	err = boltfile.CatchCorruption(func() error {
+		return d.file.View(func(transaction *bbolt.Tx) error {
+			return transaction.ForEach(func(name []byte, _ *bbolt.Bucket) error {
+				if key, isQueue := parseBucketName(name); isQueue && key.cell != "" {
+					keys = append(keys, key)
+				}
+				return nil
+			})
+		})
+	})
+	return keys, err
 }
 
 // loadContent adds the stored values to values, and returns the size of the stored batches.
@@ -69,8 +97,10 @@ func (d database) loadContent(values map[string]string) (size int64, err error) 
 	err = d.viewBucket(valueBucketName, func(bucket *bbolt.Bucket) error {
 		return bucket.ForEach(func(key, value []byte) error { values[string(key)] = string(value); return nil })
 	})
-	for lane := range record.LaneCount {
-		err = errors.Join(err, d.viewBucket(getBucketName(lane), func(bucket *bbolt.Bucket) error {
+	keys, listErr := d.listQueues()
+	err = errors.Join(err, listErr)
+	for _, key := range keys {
+		err = errors.Join(err, d.viewBucket(key.getBucketName(), func(bucket *bbolt.Bucket) error {
 			return bucket.ForEach(func(_, batch []byte) error { size += int64(len(batch)); return nil })
 		}))
 	}
@@ -89,15 +119,21 @@ func (c changeSet) writeTo(transaction *bbolt.Tx) (err error) {
 			err = errors.Join(err, bucket.Put([]byte(key), []byte(value)))
 		}
 	}
-	for lane := range record.LaneCount {
-		bucket := transaction.Bucket(getBucketName(lane))
-		bucket.FillPercent = 1 // The keys ascend.
+	for queue, forwardedKey := range c.forwardedKeys {
+		bucket := transaction.Bucket(queue.getBucketName())
 		if first, _ := bucket.Cursor().First(); first != nil {
-			for key := binary.BigEndian.Uint64(first); key <= c.forwardedKeys[lane]; key++ {
+			for key := binary.BigEndian.Uint64(first); key <= forwardedKey; key++ {
 				err = errors.Join(err, bucket.Delete(encodeKey(key)))
 			}
 		}
-		for _, batch := range c.batches[lane] {
+	}
+	for queue, batches := range c.batches {
+		bucket, bucketErr := transaction.CreateBucketIfNotExists(queue.getBucketName())
+		if bucketErr != nil {
+			return errors.Join(err, bucketErr)
+		}
+		bucket.FillPercent = 1 // The keys ascend.
+		for _, batch := range batches {
 			key, sequenceErr := bucket.NextSequence()
 			err = errors.Join(err, sequenceErr, bucket.Put(encodeKey(key), batch))
 		}

@@ -14,7 +14,7 @@ import (
 // readSizeLimit ends the batches of one read.
 const readSizeLimit = 1 << 20
 
-// batchGroup holds some of a lane's stored batches.
+// batchGroup holds some of a queue's stored batches.
 type batchGroup struct {
 	batches []record.Batch
 	// size includes the batches with a wrong checksum, which batches omits.
@@ -33,11 +33,11 @@ func (g *batchGroup) addBatch(encoded []byte) {
 	g.size += int64(len(encoded))
 }
 
-// laneReader returns each stored batch of a lane once. It continues after the batches
+// laneReader returns each stored batch of a queue once. It continues after the batches
 // that it cannot read, and tries those again in each later call.
 type laneReader struct {
 	database database
-	lane     record.Lane
+	queue    queueKey
 	// Each key up to lastKey has been read, or is in unreadKeys, which ascend.
 	lastKey    uint64
 	unreadKeys []uint64
@@ -55,7 +55,7 @@ func (r *laneReader) getCompleteKey() uint64 {
 // followed by an error if some remain.
 func (r *laneReader) readGroup() (group batchGroup, err error) {
 	var finalKey uint64
-	name := getBucketName(r.lane)
+	name := r.queue.getBucketName()
 	err = r.database.viewBucket(name, func(bucket *bbolt.Bucket) error {
 		finalKey = bucket.Sequence()
 		cursor := bucket.Cursor()

@@ -71,12 +71,11 @@ func (s *Spool) replaceFile(path string) error {
 }
 
 func copyBatches(source, target database) error {
-	for lane := range record.LaneCount {
-		reader := laneReader{database: source, lane: lane}
+	keys, _ := source.listQueues() // The others are lost.
+	for _, key := range keys {
+		reader := laneReader{database: source, queue: key}
 		for group, _ := reader.readGroup(); group.size > 0; group, _ = reader.readGroup() { // The rest is lost.
-			var changes changeSet
-			changes.batches[lane] = group.batches
-			if err := target.applyChanges(changes); err != nil {
+			if err := target.applyChanges(changeSet{batches: map[queueKey][]record.Batch{key: group.batches}}); err != nil {
 				return err
 			}
 		}

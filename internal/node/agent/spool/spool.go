@@ -8,10 +8,8 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/capture/record"
@@ -39,22 +37,20 @@ type Log interface {
 type Spool struct {
 	log      Log
 	database database
-	// While a lane's reads fail, later events go to the log without being stored.
-	isUnreadable [record.LaneCount]atomic.Bool
-	streamID     record.SessionID
-	cancel       context.CancelFunc
-	workers      sync.WaitGroup
+	queues   map[queueKey]*queue
+	cancel   context.CancelFunc
+	workers  sync.WaitGroup
 	// Each of these channels holds a token while its work is due.
 	commitRequests, urgentRequests chan struct{}
-	forwardRequests                [record.LaneCount]chan struct{}
 
 	// commitMutex is locked to start a commit. It is taken before mutex.
 	commitMutex sync.RWMutex
 
-	mutex        sync.Mutex
-	lastSequence uint64
-	values       map[string]string
-	pending      changeSet
+	mutex sync.Mutex
+	// lastRecords has the identifier and the sequence of the stream to each cell.
+	lastRecords map[string]record.Record
+	values      map[string]string
+	pending     changeSet
 	// size counts the batches that the log does not have, and pendingSize those in pending.
 	size, pendingSize int64
 	// nextCommit is closed when pending has been stored.
@@ -66,40 +62,46 @@ type Spool struct {
 func Open(directory string, log Log) *Spool {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Spool{
-		log: log, streamID: record.NewSessionID(), cancel: cancel, values: map[string]string{}, pending: changeSet{values: map[string]string{}},
+		log: log, queues: map[queueKey]*queue{}, lastRecords: map[string]record.Record{}, cancel: cancel, values: map[string]string{}, pending: newChangeSet(),
 		commitRequests: make(chan struct{}, 1), urgentRequests: make(chan struct{}, 1), nextCommit: make(chan struct{}),
 	}
 	if err := s.loadFile(filepath.Join(directory, fileName)); err != nil {
 		slog.Error("events are kept only in memory until the capture log has them", "directory", directory, "error", err)
 	}
-	for lane := range record.LaneCount {
-		s.forwardRequests[lane] = make(chan struct{}, 1)
-		s.workers.Go(func() { s.forwardBatches(ctx, lane) })
+	keys, _ := s.database.listQueues() // loadFile has read them.
+	for _, key := range keys {
+		s.openQueue(ctx, key)
 	}
-	s.workers.Go(func() { (&committer{Spool: s, firstSeries: rand.Uint64()}).run(ctx) })
+	s.workers.Go(func() { (&committer{Spool: s}).run(ctx) })
 	return s
 }
 
 // AppendEvent adds details unless the events that the log lacks have sizeLimit bytes. It does not block.
 func (s *Spool) AppendEvent(details event.Event, sizeLimit int64) (isAppended bool) {
 	payload, err := record.EncodeEvent(details)
+	key := queueKey{cell: s.findCell(record.Record{Type: record.Event, Payload: payload})}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil || s.size >= sizeLimit || s.pendingSize >= memoryLimit {
 		return false
 	}
-	lane, addedSize := record.Interactive, int64(record.HeaderSize+len(payload))
+	addedSize := int64(record.HeaderSize + len(payload))
 	if addedSize > maxInteractiveSize {
-		lane = record.Bulk
+		key.lane = record.Bulk
 	}
-	batches := s.pending.batches[lane]
+	batches := s.pending.batches[key]
 	if len(batches) == 0 || len(batches[len(batches)-1]) >= targetBatchSize {
 		batches, addedSize = append(batches, record.NewBatch(nil)), addedSize+record.BatchHeaderSize
 	}
-	s.lastSequence++
+	entry, hasStream := s.lastRecords[key.cell]
+	if !hasStream {
+		entry.Session = record.NewSessionID()
+	}
+	entry.Sequence++
+	s.lastRecords[key.cell] = entry
 	last := &batches[len(batches)-1]
-	*last = record.Append(*last, record.Record{Session: s.streamID, Sequence: s.lastSequence, Time: time.Now(), Type: record.Event, Payload: payload})
-	s.pending.batches[lane], s.size, s.pendingSize = batches, s.size+addedSize, s.pendingSize+addedSize
+	*last = record.Append(*last, record.Record{Session: entry.Session, Sequence: entry.Sequence, Time: time.Now(), Type: record.Event, Payload: payload})
+	s.pending.batches[key], s.size, s.pendingSize = batches, s.size+addedSize, s.pendingSize+addedSize
 	sendToken(s.commitRequests)
 	return true
 }

@@ -5,8 +5,6 @@ import (
 	"log/slog"
 	"maps"
 	"time"
-
-	"decoysplice/internal/capture/record"
 )
 
 const (
@@ -18,9 +16,6 @@ const (
 // committer moves a spool's pending changes to its disk.
 type committer struct {
 	*Spool
-	// The lanes use consecutive series from firstSeries on.
-	firstSeries uint64
-	batchCounts [record.LaneCount]uint64
 	// unsavedValues holds those of the failed commits since the last successful one.
 	unsavedValues map[string]string
 }
@@ -50,7 +45,8 @@ func (c *committer) takeChanges() (changes changeSet, committed chan struct{}) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	changes, committed = c.pending, c.nextCommit
-	c.pending, c.pendingSize, c.nextCommit = changeSet{values: map[string]string{}, forwardedKeys: changes.forwardedKeys}, 0, make(chan struct{})
+	c.pending, c.pendingSize, c.nextCommit = newChangeSet(), 0, make(chan struct{})
+	maps.Copy(c.pending.forwardedKeys, changes.forwardedKeys)
 	return changes, committed
 }
 
@@ -62,19 +58,19 @@ func (c *committer) storeChanges(ctx context.Context, changes changeSet) error {
 			size += int64(len(batch))
 		}
 	}
-	c.sealBatches(changes)
+	c.sealBatches(ctx, changes)
 	isReadable := true
-	for lane := range record.LaneCount {
-		isReadable = isReadable && !c.isUnreadable[lane].Load()
+	for _, current := range c.queues {
+		isReadable = isReadable && !current.isUnreadable.Load()
 	}
 	if isReadable && c.saveChanges(changes) {
-		for _, requests := range c.forwardRequests {
-			sendToken(requests)
+		for _, current := range c.queues {
+			sendToken(current.forwardRequests)
 		}
 		return nil
 	}
-	for lane := range record.LaneCount {
-		if err := c.log.WriteBatches(ctx, lane, changes.batches[lane]); err != nil {
+	for key, batches := range changes.batches {
+		if err := c.writeBatches(ctx, key, batches); err != nil {
 			return err
 		}
 	}
@@ -87,11 +83,12 @@ func (c *committer) storeChanges(ctx context.Context, changes changeSet) error {
 	return nil
 }
 
-func (c *committer) sealBatches(changes changeSet) {
-	for lane, batches := range changes.batches {
+func (c *committer) sealBatches(ctx context.Context, changes changeSet) {
+	for key, batches := range changes.batches {
+		current := c.openQueue(ctx, key)
 		for _, batch := range batches {
-			batch.Seal(record.BatchID{Series: c.firstSeries + uint64(lane), Number: c.batchCounts[lane]})
-			c.batchCounts[lane]++
+			batch.Seal(current.nextBatch)
+			current.nextBatch.Number++
 		}
 	}
 }
@@ -115,17 +112,17 @@ func (c *committer) saveChanges(changes changeSet) (isSaved bool) {
 	return err == nil
 }
 
-// forwardBatches moves the stored batches of lane to the log until ctx ends.
-func (s *Spool) forwardBatches(ctx context.Context, lane record.Lane) {
-	reader := laneReader{database: s.database, lane: lane}
+// forwardBatches moves the stored batches of a queue to the log until ctx ends.
+func (s *Spool) forwardBatches(ctx context.Context, key queueKey, current *queue) {
+	reader := laneReader{database: s.database, queue: key}
 	for ctx.Err() == nil && s.database.file != nil {
 		group, err := reader.readGroup()
 		if group.size > 0 {
-			if s.log.WriteBatches(ctx, lane, group.batches) != nil {
+			if s.writeBatches(ctx, key, group.batches) != nil {
 				return
 			}
 			s.mutex.Lock()
-			s.size, s.pending.forwardedKeys[lane] = s.size-group.size, reader.getCompleteKey()
+			s.size, s.pending.forwardedKeys[key] = s.size-group.size, reader.getCompleteKey()
 			s.mutex.Unlock()
 			sendToken(s.commitRequests)
 			continue
@@ -134,13 +131,13 @@ func (s *Spool) forwardBatches(ctx context.Context, lane record.Lane) {
 		if err != nil {
 			retry = time.After(readRetryInterval)
 		}
-		if wasUnreadable := s.isUnreadable[lane].Swap(err != nil); err != nil && !wasUnreadable {
+		if wasUnreadable := current.isUnreadable.Swap(err != nil); err != nil && !wasUnreadable {
 			slog.Error("some events in the spool cannot be read, and are logged once they can", "error", err)
 		}
 		select {
 		case <-ctx.Done():
 		case <-retry:
-		case <-s.forwardRequests[lane]:
+		case <-current.forwardRequests:
 		}
 	}
 }
