@@ -50,9 +50,9 @@ func newConsoleCommand() *cobra.Command {
 			fragment = "#token=" + token
 		}
 		fmt.Fprintf(command.OutOrStdout(), "The console is at %s://%s/%s\n", scheme, listener.Addr(), fragment)
-		log.ReportProgress = nil
+		log.setProgressHandler(nil)
 		return console.Serve(ctx, listener, console.Options{
-			Token: token, Index: log.Index, OpenSession: log.openSession,
+			Token: token, Index: log.Catalog, OpenSession: log.openSession,
 			CheckNodes: newNodeChecker(log.flags.deploymentFlags), EscalateSession: log.escalateToSlot,
 		})
 	})

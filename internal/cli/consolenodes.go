@@ -33,7 +33,7 @@ func newNodeChecker(flags *deploymentFlags) func(context.Context) ([]console.Nod
 		return func(context.Context) ([]console.Node, error) { return nil, err }
 	}
 	checker := &nodeChecker{cluster: cluster, inventory: cluster.deployment, clients: map[pki.Role]monitor.Client{}}
-	for _, role := range []pki.Role{pki.RoleController, pki.RoleSwitch, pki.RoleProxy, pki.RoleCapture, pki.RoleAgent} {
+	for _, role := range []pki.Role{pki.RoleController, pki.RoleSwitch, pki.RoleProxy, pki.RoleCapture, pki.RoleAgent, pki.RoleIndexer} {
 		checker.clients[role] = monitor.NewClient(cluster.credentials, role)
 	}
 	return checker.checkNodes

@@ -131,7 +131,7 @@ func newExportBundleCommand() *cobra.Command {
 			return err
 		}
 		return writeOutput(func(output io.Writer) error {
-			return export.WriteVisitBundle(ctx, output, log.Index, summary.ID, log.openSession)
+			return export.WriteVisitBundle(ctx, output, log.Catalog, summary.ID, log.openSession)
 		})
 	})
 	return command
@@ -224,7 +224,7 @@ func (l *indexedLog) selectSessions(ctx context.Context, filters filterFlags, pr
 	}
 	named := make([]index.Summary, len(prefixes))
 	for prefixIndex := 0; err == nil && prefixIndex < len(prefixes); prefixIndex++ {
-		named[prefixIndex], err = l.FindSession(ctx, prefixes[prefixIndex])
+		named[prefixIndex], err = l.findSession(ctx, prefixes[prefixIndex])
 	}
 	return func(batch view.Batch) (err error) {
 		visit := batch.Visit

@@ -30,14 +30,14 @@ type feedOptions struct {
 func (l *indexedLog) readFeed(ctx context.Context, filter index.Filter, position index.Position, options feedOptions, visit func(index.FeedPage) error) error {
 	follow := options.follow
 	if !follow {
-		if err := l.AwaitFiles(ctx); err != nil {
-			return err
+		if err := l.deferIncomplete(l.AwaitFiles(ctx)); err != nil || l.incomplete != nil && l.local != nil {
+			return cmp.Or(err, l.incomplete)
 		}
 	}
 	lossWarnings := rate.Sometimes{Interval: time.Hour}
 	for isWaiting := false; !follow || ctx.Err() == nil; {
 		page, err := l.ReadFeed(ctx, filter, position)
-		if lossErr := l.log.CheckLoss(); lossErr != nil && options.stopsAtLoss {
+		if lossErr := l.CheckLoss(); lossErr != nil && options.stopsAtLoss {
 			err = cmp.Or(err, fmt.Errorf("the export continues after a disk's return or `decoysplice capture accept-loss`: %w", transport.ErrLost))
 		} else if lossErr != nil && follow {
 			lossWarnings.Do(func() { slog.Error("events may be missing", "error", lossErr) })
@@ -54,9 +54,12 @@ func (l *indexedLog) readFeed(ctx context.Context, filter index.Filter, position
 			err = l.HashDuring(ctx, func() error { return visit(page) })
 		}
 		if err != nil || page.IsLast && !follow {
-			return err
+			return cmp.Or(err, page.Incomplete)
 		}
-		if position, isWaiting = page.Next, false; page.IsLast {
+		if page.Incomplete != nil && !isWaiting {
+			slog.Warn("waiting for some cells", "error", page.Incomplete)
+		}
+		if position, isWaiting = page.Next, page.Incomplete != nil; page.IsLast {
 			sleep.For(ctx, index.PollInterval)
 			l.progress.clearLine()
 		}

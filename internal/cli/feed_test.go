@@ -44,9 +44,9 @@ func TestExportDescribesSurvivingEventsAfterADiskReturns(t *testing.T) {
 	waitForLoss(true)
 
 	log := &indexedLog{log: cluster.NewReader(), progress: newProgress(io.Discard)}
-	var err error
-	log.Index, err = index.Open(t.TempDir(), log.log)
+	opened, err := index.Open(t.TempDir(), log.log)
 	testenv.RequireNoError(t, err)
+	log.Catalog, log.local = opened.Catalog, opened
 	defer log.Close()
 	var position index.Position
 	var protocols []string

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -17,13 +18,16 @@ import (
 	"decoysplice/internal/analysis/view"
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/protocol/adapters"
 )
 
 // indexedLog is a capture log with its index.
 type indexedLog struct {
-	*index.Index
+	*index.Catalog
+	// local is nil if indexers answer.
+	local    *index.Index
 	flags    *logFlags
 	log      *reader.Reader
 	progress *progress
@@ -43,7 +47,7 @@ type indexFlags struct {
 // and makes it call run with both open.
 func setIndexAction(command *cobra.Command, run func(ctx context.Context, log *indexedLog, arguments []string) error) *indexFlags {
 	flags := &indexFlags{logFlags: addLogFlags(command)}
-	command.Flags().StringVar(&flags.indexDirectory, "index", "", "`directory` of the session index (default: in the lab, or in the user's cache)")
+	command.Flags().StringVar(&flags.indexDirectory, "index", "", "`directory` of an index of all cells (default: the indexers, or else in the lab or the user's cache)")
 	command.Flags().StringArrayVar(&flags.mmdbPaths, "mmdb", nil, "MMDB `file` with ASNs or countries (repeatable; default: *.mmdb beside the deployment file)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		log, err := flags.openIndexedLog()
@@ -51,13 +55,13 @@ func setIndexAction(command *cobra.Command, run func(ctx context.Context, log *i
 			return err
 		}
 		log.progress = newProgress(command.ErrOrStderr())
-		log.ReportProgress = func(recordCount int) { log.progress.addCount(recordCount, "records read") }
+		log.setProgressHandler(func(recordCount int) { log.progress.addCount(recordCount, "records read") })
 		defer log.progress.clearLine()
 		err = run(command.Context(), log, arguments)
 		if errors.Is(err, reader.ErrIncomplete) {
 			log.incomplete = nil
 		}
-		return errors.Join(err, log.incomplete, log.log.CheckLoss(), log.Close())
+		return errors.Join(err, log.incomplete, cmp.Or(log.log.CheckLoss(), log.CheckLoss()), log.Close())
 	}
 	return flags
 }
@@ -66,6 +70,9 @@ func (f *indexFlags) openIndexedLog() (*indexedLog, error) {
 	log, deployment, err := f.openLog()
 	if err != nil {
 		return nil, err
+	}
+	if len(deployment.Indexers) > 0 && !log.IsOffline() && f.indexDirectory == "" {
+		return f.connectToIndexers(log, deployment)
 	}
 	directory, err := f.getIndexDirectory(deployment)
 	if err == nil && f.rebuild {
@@ -78,16 +85,48 @@ func (f *indexFlags) openIndexedLog() (*indexedLog, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened.Retention = deployment.Storage.Retention
-	opened.Protocols = slices.Sorted(maps.Keys(adapters.New(deployment.Protocols)))
-	opened.Personas, opened.ReturnTTL, opened.GeographyPaths = slices.Sorted(maps.Keys(deployment.Personas)), deployment.ReturnTTL, f.listMMDBPaths(deployment)
-	return &indexedLog{Index: opened, flags: f.logFlags, log: log}, nil
+	configureIndex(opened, deployment, f.mmdbPaths)
+	return &indexedLog{Catalog: opened.Catalog, local: opened, flags: f.logFlags, log: log}, nil
 }
 
-func (f *indexFlags) listMMDBPaths(deployment *config.Deployment) (paths []string) {
-	if len(f.mmdbPaths) > 0 {
-		return f.mmdbPaths
+func (f *indexFlags) connectToIndexers(log *reader.Reader, deployment *config.Deployment) (*indexedLog, error) {
+	switch {
+	case len(f.mmdbPaths) > 0:
+		return nil, errors.New("--mmdb needs --index: indexers use the MMDB files beside their deployment files")
+	case f.rebuild:
+		return nil, errors.New("--rebuild needs --index: to rebuild an indexer, stop it and delete the index in its directory")
 	}
+	credentials, err := loadUserCredentials(deployment)
+	if err != nil {
+		return nil, err
+	}
+	catalog := index.NewCatalog(credentials.ClientConfig(pki.RoleIndexer), deployment.Indexers)
+	configureCatalog(catalog, deployment)
+	return &indexedLog{Catalog: catalog, flags: f.logFlags, log: log}, nil
+}
+
+func configureCatalog(catalog *index.Catalog, deployment *config.Deployment) {
+	catalog.Protocols, catalog.Personas = slices.Sorted(maps.Keys(adapters.New(deployment.Protocols))), slices.Sorted(maps.Keys(deployment.Personas))
+}
+
+func configureIndex(opened *index.Index, deployment *config.Deployment, mmdbPaths []string) {
+	configureCatalog(opened.Catalog, deployment)
+	opened.Retention, opened.ReturnTTL = deployment.Storage.Retention, deployment.ReturnTTL
+	opened.ListGeographyPaths = func() []string {
+		if len(mmdbPaths) > 0 {
+			return mmdbPaths
+		}
+		return listMMDBPaths(deployment)
+	}
+}
+
+func (l *indexedLog) setProgressHandler(handle func(recordCount int)) {
+	if l.local != nil {
+		l.local.ReportProgress = handle
+	}
+}
+
+func listMMDBPaths(deployment *config.Deployment) (paths []string) {
 	directory := filepath.Dir(deployment.Path)
 	names, _ := fs.Glob(os.DirFS(directory), "*.mmdb") // The pattern is valid.
 	for _, name := range names {
@@ -133,7 +172,12 @@ func (l *indexedLog) resolveSession(ctx context.Context, prefix string) (index.S
 	if err := l.catchUp(ctx, false); err != nil {
 		return index.Summary{}, err
 	}
-	return l.FindSession(ctx, prefix)
+	return l.findSession(ctx, prefix)
+}
+
+func (l *indexedLog) findSession(ctx context.Context, prefix string) (index.Summary, error) {
+	summary, err := l.FindSession(ctx, prefix)
+	return summary, l.deferIncomplete(err)
 }
 
 func (l *indexedLog) openSession(summary index.Summary) view.Session {

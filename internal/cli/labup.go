@@ -25,6 +25,7 @@ type labFlags struct {
 
 func addLabFlags(command *cobra.Command) *labFlags {
 	f, flags := &labFlags{}, command.Flags()
+	flags.IntVar(&f.options.IndexerCount, "indexers", 0, "number of indexers in each cell, at most one beside each capture node")
 	flags.IntVar(&f.options.CellCount, "cells", 0, "number of cells; each of several has 3 proxies, capture nodes and agents by default (default 1)")
 	flags.IntVar(&f.options.SwitchCount, "switches", 0, "number of switches (default 1)")
 	flags.IntVar(&f.options.ProxyCount, "proxies", 0, "number of proxies (default 2, or one per host)")

@@ -16,7 +16,7 @@ func NewRootCommand() *cobra.Command {
 	addCommandGroup(root, "Analyze:", newSessionsCommand(), newConsoleCommand(), newExportCommand(), newEgressCommand())
 	addCommandGroup(root, "Operate:", newStatusCommand(), newHealthCommand(), newConfigCommand(), newRulesCommand(), newDrainCommand(),
 		newCertificatesCommand(), newFlowsCommand(), newMetricsCommand(), newProfileCommand())
-	addCommandGroup(root, "Run a node:", newControllerCommand(), newSwitchCommand(), newProxyCommand(), newCaptureCommand(), newAgentCommand(), newDecoyCommand())
+	addCommandGroup(root, "Run a node:", newControllerCommand(), newSwitchCommand(), newProxyCommand(), newCaptureCommand(), newAgentCommand(), newIndexerCommand(), newDecoyCommand())
 	root.AddCommand(newVersionCommand())
 	root.SetVersionTemplate("{{.Version}}\n")
 	root.SetFlagErrorFunc(addUsageHint)

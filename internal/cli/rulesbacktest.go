@@ -42,7 +42,7 @@ func newRulesBacktestCommand() *cobra.Command {
 		var latest backtest.Progress
 		logLines := rate.Sometimes{Interval: 5 * progressDelay}
 		logLines.Do(func() {}) // A quick backtest prints no line.
-		results, err := backtest.Run(ctx, log.Index, filters.getValues(), set, func(progress backtest.Progress) {
+		results, err := backtest.Run(ctx, log.Catalog, filters.getValues(), set, func(progress backtest.Progress) {
 			log.progress.addCount(progress.DoneCount-latest.DoneCount, fmt.Sprintf("of %d sessions tested", progress.TotalCount))
 			if latest = progress; !isTerminal(command.ErrOrStderr()) {
 				logLines.Do(func() { command.PrintErrf("%d of %d sessions tested\n", progress.DoneCount, progress.TotalCount) })

@@ -42,7 +42,7 @@ func newSessionsIndexCommand() *cobra.Command {
 		if !*follow {
 			return log.catchUp(ctx, true)
 		}
-		log.ReportProgress = nil
+		log.setProgressHandler(nil)
 		log.Follow(ctx)
 		return nil
 	})

@@ -23,7 +23,7 @@ func newSessionsAbortsCommand() *cobra.Command {
 			return err
 		}
 		groups, err := log.GroupAborts(ctx, startTime)
-		switch {
+		switch err = log.deferIncomplete(err); {
 		case err != nil:
 			return err
 		case *asJSON:

@@ -19,19 +19,19 @@ import (
 type listingKind[Row any] struct {
 	noun         string
 	defaultOrder index.Order
-	list         func(*index.Index, context.Context, index.Filter, index.Listing) ([]Row, int, error)
+	list         func(*index.Catalog, context.Context, index.Filter, index.Listing) ([]Row, int, error)
 	printRows    func(io.Writer, []Row) error
 }
 
 func newSessionsCampaignsCommand() *cobra.Command {
-	return listingKind[index.Campaign]{"campaigns", index.OrderLargest, (*index.Index).ListCampaigns, printCampaigns}.addAction(&cobra.Command{
+	return listingKind[index.Campaign]{"campaigns", index.OrderLargest, (*index.Catalog).ListCampaigns, printCampaigns}.addAction(&cobra.Command{
 		Use: "campaigns", Short: "Group sessions by their commands, ignoring random names, addresses and keys", Args: cobra.NoArgs,
 		Example: "  decoysplice sessions campaigns --new 24h\n  decoysplice sessions list --campaign KEY",
 	})
 }
 
 func newSessionsPayloadsCommand() *cobra.Command {
-	return listingKind[index.Payload]{"payloads", index.OrderNewest, (*index.Index).ListPayloads, printPayloads}.addAction(&cobra.Command{
+	return listingKind[index.Payload]{"payloads", index.OrderNewest, (*index.Catalog).ListPayloads, printPayloads}.addAction(&cobra.Command{
 		Use: "payloads", Short: "List the files that sessions have uploaded or written, and whether they ran", Args: cobra.NoArgs,
 		Example: "  decoysplice sessions payloads --new 24h\n  decoysplice export files --file-hash SHA256 --output samples",
 	})
@@ -57,9 +57,9 @@ func (k listingKind[Row]) addAction(command *cobra.Command) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		rows, totalCount, err := k.list(log.Index, ctx, filter, listing)
+		rows, totalCount, err := k.list(log.Catalog, ctx, filter, listing)
 		output := bufio.NewWriter(command.OutOrStdout())
-		switch {
+		switch err = log.deferIncomplete(err); {
 		case err != nil:
 			return err
 		case *asJSON:

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/analysis/sanitize"
 	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
 	"decoysplice/internal/node/proxy"
@@ -63,7 +65,7 @@ func (l *indexedLog) escalateSession(ctx context.Context, summary index.Summary,
 		}
 		sleep.For(ctx, index.PollInterval)
 		err := l.Update(ctx)
-		if err == nil {
+		if err == nil || errors.Is(err, reader.ErrIncomplete) { // Another cell may be missing.
 			summary, err = l.FindSession(ctx, summary.ID.String())
 		}
 		if err != nil {

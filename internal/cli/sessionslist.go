@@ -64,6 +64,7 @@ func (l *indexedLog) listNewest(ctx context.Context, filter index.Filter, limit 
 		return false, l.ListSessions(ctx, filter, visit)
 	}
 	summaries, err := l.Search(ctx, filter, index.Page{Limit: limit + 1, NewestFirst: true})
+	err = l.deferIncomplete(err)
 	for _, summary := range slices.Backward(summaries[:min(len(summaries), limit)]) {
 		if err == nil {
 			err = visit(summary)

@@ -31,7 +31,7 @@ func newSessionsTopCommand() *cobra.Command {
 			return err
 		}
 		ranking, err := log.RankValues(ctx, filter, field, int(*limit))
-		if err != nil {
+		if err = log.deferIncomplete(err); err != nil {
 			return err
 		}
 		if *asJSON {

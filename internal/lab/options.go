@@ -32,6 +32,8 @@ type Options struct {
 	// StartTimeout limits the start of the lab, and of each of its virtual machines.
 	StartTimeout time.Duration
 
+	// IndexerCount is the number in each cell, on the machines of its first capture nodes.
+	IndexerCount int
 	// CellCount divides the proxies, capture nodes, agents and cheap decoys.
 	CellCount    int
 	SwitchCount  int

@@ -132,6 +132,7 @@ func (p *planner) addTrustedNodes() {
 	for index := range p.options.CaptureCount {
 		d.Captures = append(d.Captures, config.Capture{Node: p.placeNode(pki.RoleCapture, index)})
 	}
+	p.addIndexers()
 	for index := range controllerCount {
 		d.Controllers = append(d.Controllers, config.Controller{Node: p.placeNode(pki.RoleController, index)})
 	}

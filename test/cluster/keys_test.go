@@ -90,6 +90,7 @@ var keyChanges = []keyChange{
 	{"agents.hosts.vm", "{reset_command: ['true']}", applied},
 	{"agents.hosts.+", strings.NewReplacer("spare", "external", "99", "98").Replace(spareHost) +
 		"external: {services: {ssh: {port: 22, user: a, password: b, private_key_file: credentials}, echo: {port: 7}}, reset_command: ['true'], set_identity: false}}", applied},
+	{"indexers", "[{name: indexer, address: '10.99.1.2:7400', cell: absent}]", refused},
 	{"controllers.metrics_port", "9100", needsRestart},
 	{"controllers.+", "{name: added, address: '10.99.1.1:7400', peer_port: 7399}", applied},
 }

@@ -68,7 +68,7 @@ func (c *recordedConsole) startConsole() {
 	result := make(chan error)
 	go func() {
 		result <- console.Serve(c.t.Context(), listener, console.Options{
-			Token: consoleToken, Index: opened,
+			Token: consoleToken, Index: opened.Catalog,
 			OpenSession: func(summary index.Summary) view.Session {
 				return view.Session{Log: log, ID: summary.ID, Protocol: summary.Protocol}
 			},

@@ -41,7 +41,7 @@ func TestPackageHasWorkingExecutableAndRestrictedUnits(t *testing.T) {
 	if err := os.WriteFile(root+"/usr/lib/systemd/system/sysinit.target", []byte("[Unit]\n"), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	for _, role := range []string{"controller", "switch", "proxy", "capture", "agent", "console", "webhook", "decoy"} {
+	for _, role := range []string{"controller", "switch", "proxy", "capture", "agent", "indexer", "console", "webhook", "decoy"} {
 		unit := "decoysplice-" + role + "@node-1.service"
 		if output := runProgram(t, "systemd-analyze", "verify", "--man=no", "--root", root, unit); output != "" {
 			t.Errorf("%s: %s", unit, output)

@@ -56,7 +56,7 @@ type backtest struct {
 
 // Run returns the results of the rules of set in their order, followed by the other causes of escalations.
 // criteria are those of index.ParseFilter. Sessions without commands are skipped.
-func Run(ctx context.Context, x *index.Index, criteria url.Values, set *rules.Set, reportProgress func(Progress)) ([]*Result, error) {
+func Run(ctx context.Context, x *index.Catalog, criteria url.Values, set *rules.Set, reportProgress func(Progress)) ([]*Result, error) {
 	criteria.Add("has-commands", "yes")
 	filter, err := index.ParseFilter(criteria)
 	var progress Progress
@@ -68,11 +68,12 @@ func Run(ctx context.Context, x *index.Index, criteria url.Values, set *rules.Se
 	}
 	b := newBacktest(set)
 	reportProgress(progress)
-	err = x.ReadHistories(ctx, filter, func(items []index.FeedItem, sessionCount int) {
+	err = x.ReadHistories(ctx, filter, func(items []index.FeedItem, sessionCount int) error {
 		b.addSessions(items)
 		progress.DoneCount += sessionCount
 		progress.TotalCount = max(progress.TotalCount, progress.DoneCount)
 		reportProgress(progress)
+		return nil
 	})
 	for _, result := range b.results {
 		result.EscalationChange = result.EscalationCount - result.RecordedCount

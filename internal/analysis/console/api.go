@@ -11,6 +11,7 @@ import (
 
 	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/analysis/sanitize"
+	"decoysplice/internal/capture/reader"
 )
 
 const (
@@ -35,6 +36,9 @@ func (s *server) newAPI() *http.ServeMux {
 	} {
 		mux.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
 			result, err := handler(request)
+			if fields, isListing := result.(map[string]any); isListing && errors.Is(err, reader.ErrIncomplete) {
+				fields["freshness"], err = index.Freshness{Failure: err.Error()}, nil
+			}
 			if err != nil {
 				writeError(response, err)
 				return

@@ -25,7 +25,7 @@ func TestMistakesInARequestAreNamed(t *testing.T) {
 	defer opened.Close()
 	opened.Protocols = []string{"postgres"}
 	testenv.RequireNoError(t, errors.Join(w.Flush(t.Context()), opened.Update(t.Context())))
-	api := (&server{Options: Options{Index: opened}}).newAPI()
+	api := (&server{Options: Options{Index: opened.Catalog}}).newAPI()
 	for path, expected := range map[string]string{
 		"sessions?protocol=postgres": "", "sessions?protocol=removed": "",
 		"sessions?protocol=postgresql": "expected one of postgres", "top/user?src=198.18.6.1": `"src"`, "sessions/01": "ambiguous",

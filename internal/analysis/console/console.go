@@ -32,7 +32,7 @@ var embedded embed.FS
 type Options struct {
 	// Token authorizes every call of the API.
 	Token       string
-	Index       *index.Index
+	Index       *index.Catalog
 	OpenSession func(index.Summary) view.Session
 	// CheckNodes returns the state of the nodes that it could determine.
 	CheckNodes func(context.Context) ([]Node, error)

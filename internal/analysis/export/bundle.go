@@ -38,7 +38,7 @@ type visitArchive struct {
 
 // WriteVisitBundle writes the visit of the session id as a ZIP file that needs no other data. If
 // records are missing, the file says so, and the error wraps reader.ErrIncomplete.
-func WriteVisitBundle(ctx context.Context, output io.Writer, x *index.Index, id record.SessionID, openSession func(index.Summary) view.Session) error {
+func WriteVisitBundle(ctx context.Context, output io.Writer, x *index.Catalog, id record.SessionID, openSession func(index.Summary) view.Session) error {
 	filter, err := index.ParseFilter(url.Values{"visit": {id.String()}})
 	if err != nil {
 		return err
@@ -53,7 +53,7 @@ func WriteVisitBundle(ctx context.Context, output io.Writer, x *index.Index, id 
 		a.page.Sessions = append(a.page.Sessions, summary)
 		return batch.AddSession(ctx, openSession(summary))
 	})
-	if err == nil {
+	if err = a.noteIncomplete("visit.json", err); err == nil {
 		err = batch.Flush(ctx)
 	}
 	if err == nil {

@@ -1,7 +1,10 @@
 package index
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,35 +52,69 @@ func (t *transaction) reconcileAbort(session Summary) {
 	}
 }
 
-// GroupAborts returns the largest groups of the aborts since a time, largest first.
-func (x *Index) GroupAborts(ctx context.Context, since time.Time) ([]AbortGroup, error) {
-	groups := []AbortGroup{}
-	err := x.runRead(ctx, func(t *transaction) {
-		var group AbortGroup
-		var id []byte
+// abortsQuery returns all groups since a Unix time, with no detail of their newest sessions.
+var abortsQuery = defineLookup("aborts", func(t *transaction, since int64) (groups []AbortGroup) {
+	var group AbortGroup
+	var id []byte
+	t.scanRows(`SELECT persona, protocol, cause, program, count(*), max(id) FROM aborts WHERE time >= ? GROUP BY persona, protocol, cause, program`,
+		[]any{since}, []any{&group.Persona, &group.Protocol, &group.Cause, &group.Program, &group.SessionCount, &id}, func() {
+			copy(group.Session[:], id)
+			groups = append(groups, group)
+		})
+	return groups
+})
+
+// abortDetailsQuery completes those of the groups whose newest session an index has.
+var abortDetailsQuery = defineLookup("abort details", func(t *transaction, groups []AbortGroup) map[int]AbortGroup {
+	completed := map[int]AbortGroup{}
+	for position, group := range groups {
 		var abortTime int64
-		// SQLite takes the other columns from the row that has max(id).
-		t.scanRows(`SELECT persona, protocol, cause, program, count(*) AS session_count, max(id), command, diff, time FROM aborts WHERE time >= ?
-			GROUP BY persona, protocol, cause, program ORDER BY session_count DESC, cause, program LIMIT ?`,
-			[]any{since.Unix(), maxAbortGroupCount},
-			[]any{&group.Persona, &group.Protocol, &group.Cause, &group.Program, &group.SessionCount, &id, &group.Command, &group.Diff, &abortTime},
-			func() {
-				copy(group.Session[:], id)
-				state, _ := t.findSession(group.Session)
-				_, detail, _ := strings.Cut(state.AbortCause, ":")
-				group.Time, group.Detail = time.Unix(abortTime, 0).UTC(), strings.TrimSpace(detail)
-				groups = append(groups, group)
-			})
+		if t.scanRow(`SELECT command, diff, time FROM aborts WHERE id = ?`, []any{group.Session[:]}, &group.Command, &group.Diff, &abortTime) {
+			state, _ := t.findSession(group.Session)
+			_, detail, _ := strings.Cut(state.AbortCause, ":")
+			group.Time, group.Detail = time.Unix(abortTime, 0).UTC(), strings.TrimSpace(detail)
+			completed[position] = group
+		}
+	}
+	return completed
+})
+
+// GroupAborts returns the largest groups of the aborts since a time, largest first.
+func (c *Catalog) GroupAborts(ctx context.Context, since time.Time) ([]AbortGroup, error) {
+	q, merged := c.startInquiry(ctx), map[[4]string]AbortGroup{}
+	for _, group := range slices.Concat(abortsQuery.ask(q, since.Unix())...) {
+		key := [4]string{group.Persona, group.Protocol, group.Cause, group.Program}
+		group.SessionCount += merged[key].SessionCount
+		group.Session = slices.MaxFunc([]record.SessionID{group.Session, merged[key].Session}, compareIDs)
+		merged[key] = group
+	}
+	groups := slices.AppendSeq([]AbortGroup{}, maps.Values(merged))
+	slices.SortFunc(groups, func(a, b AbortGroup) int {
+		return cmp.Or(b.SessionCount-a.SessionCount, slices.Compare([]string{a.Cause, a.Program, a.Persona, a.Protocol}, []string{b.Cause, b.Program, b.Persona, b.Protocol}))
 	})
-	return groups, err
+	groups = applyLimit(groups, maxAbortGroupCount)
+	for _, completed := range abortDetailsQuery.ask(q, groups) {
+		for position, group := range completed {
+			groups[position] = group
+		}
+	}
+	return groups, q.finish()
 }
 
+type abortCauseRequest struct {
+	ID            record.SessionID
+	AfterSequence uint64
+}
+
+var abortCauseQuery = defineLookup("abort cause", func(t *transaction, request abortCauseRequest) string {
+	if state, _ := t.findSession(request.ID); state.AbortSequence > request.AfterSequence {
+		return state.AbortCause
+	}
+	return ""
+})
+
 // FindAbortCause returns the cause of the session's last abort if that follows the record afterSequence, or else "".
-func (x *Index) FindAbortCause(ctx context.Context, id record.SessionID, afterSequence uint64) (cause string, err error) {
-	err = x.runRead(ctx, func(t *transaction) {
-		if state, _ := t.findSession(id); state.AbortSequence > afterSequence {
-			cause = state.AbortCause
-		}
-	})
-	return cause, err
+func (c *Catalog) FindAbortCause(ctx context.Context, id record.SessionID, afterSequence uint64) (string, error) {
+	q := c.startInquiry(ctx)
+	return cmp.Or(abortCauseQuery.ask(q, abortCauseRequest{ID: id, AfterSequence: afterSequence})...), q.finish()
 }

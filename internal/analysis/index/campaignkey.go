@@ -82,9 +82,13 @@ func (t *transaction) saveTemplate(state *sessionState, activity Activity) {
 	}
 }
 
-// loadTemplates sets the protocol and the commands of each of campaigns to those of the session with
-// that element of numbers. Two queries serve all, since each query has a fixed cost.
-func (t *transaction) loadTemplates(campaigns []Campaign, numbers []int64) {
+// loadTemplates sets the protocol and the commands of each of campaigns to those of its example.
+// Two queries serve all, since each query has a fixed cost.
+func (t *transaction) loadTemplates(campaigns []*campaignDetails) {
+	numbers := []int64{}
+	for _, campaign := range campaigns {
+		numbers = append(numbers, campaign.exampleNumber)
+	}
 	sets, texts := make([]templateSet, len(numbers)), map[int64]string{}
 	var index int
 	var protocolName, text string

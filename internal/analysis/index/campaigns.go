@@ -36,133 +36,201 @@ type PayloadUse struct {
 	SessionCount int `json:"session_count"`
 }
 
-// campaignTally can be merged with that of another index.
+// campaignTally describes the sessions of a campaign in some stripes.
 type campaignTally struct {
-	key                     campaignKey
-	sessionCount, openCount int
-	first, last             record.SessionID
-	lastNumber              int64
+	Key                     campaignKey
+	SessionCount, OpenCount int
+	First, Last             record.SessionID
 }
 
-func (c *campaignTally) addEntry(current entry, number int64) {
-	if c.sessionCount++; c.sessionCount == 1 || current.id.Compare(c.first) < 0 {
-		c.first = current.id
+type campaignTallies map[campaignKey]*campaignTally
+
+func (c campaignTallies) addTally(added campaignTally) {
+	tally := c[added.Key]
+	if tally == nil {
+		c[added.Key] = new(added)
+		return
 	}
-	if current.id.Compare(c.last) > 0 {
-		c.last, c.lastNumber = current.id, number
+	tally.SessionCount, tally.OpenCount = tally.SessionCount+added.SessionCount, tally.OpenCount+added.OpenCount
+	if compareIDs(added.First, tally.First) < 0 {
+		tally.First = added.First
 	}
-	if current.endTime == 0 {
-		c.openCount++
+	if compareIDs(added.Last, tally.Last) > 0 {
+		tally.Last = added.Last
 	}
 }
 
 func (c *campaignTally) getOccurrence() Occurrence {
-	return Occurrence{SessionCount: c.sessionCount, FirstTime: c.first.GetStartTime().UTC(), LastTime: c.last.GetStartTime().UTC(), Example: c.last}
+	return Occurrence{SessionCount: c.SessionCount, FirstTime: c.First.GetStartTime().UTC(), LastTime: c.Last.GetStartTime().UTC(), Example: c.Last}
 }
 
-// ListCampaigns returns those of the sessions that filter selects, and their number without listing.Limit.
-func (x *Index) ListCampaigns(ctx context.Context, filter Filter, listing Listing) (campaigns []Campaign, totalCount int, err error) {
-	filter = filter.withTerm(newTerm(termHasCommands, ""))
-	err = x.runRead(ctx, func(t *transaction) {
-		tallies := t.tallyCampaigns(filter, listing.NewSince)
-		totalCount = len(tallies)
-		sortCampaigns(tallies, listing)
-		campaigns = t.describeCampaigns(filter, applyLimit(tallies, listing.Limit))
+var campaignsQuery = defineScan("campaigns", func(t *transaction, filter Filter) campaignTallies {
+	tallies := campaignTallies{}
+	t.visitBlocks(filter.withTerm(newTerm(termHasCommands, "")), func(_ *matcher, current blockRange, selected *memberSet) {
+		t.scanEntries(current.block, selected, func(_ uint16, session entry) {
+			added := campaignTally{Key: session.campaign, SessionCount: 1, First: session.id, Last: session.id}
+			if session.endTime == 0 {
+				added.OpenCount = 1
+			}
+			tallies.addTally(added)
+		})
 	})
-	return campaigns, totalCount, err
+	return tallies
+})
+
+// ListCampaigns returns those of the sessions that filter selects, and their number without listing.Limit.
+func (c *Catalog) ListCampaigns(ctx context.Context, filter Filter, listing Listing) (campaigns []Campaign, totalCount int, err error) {
+	q := c.startSearch(ctx, filter)
+	tallies := q.tallyCampaigns(filter, listing.NewSince)
+	sortCampaigns(tallies, listing)
+	campaigns = q.describeCampaigns(filter, applyLimit(tallies, listing.Limit))
+	return campaigns, len(tallies), q.finish()
 }
 
 // tallyCampaigns omits the campaigns that have any session before newSince, whether or not filter selects that.
-func (t *transaction) tallyCampaigns(filter Filter, newSince time.Time) []*campaignTally {
-	tallies, earlier := map[campaignKey]*campaignTally{}, Filter{}.withTerm(newTerm(termHasCommands, ""))
+func (q *inquiry) tallyCampaigns(filter Filter, newSince time.Time) []*campaignTally {
+	tallies, earlier := campaignTallies{}, Filter{}
 	if !newSince.IsZero() {
 		earlier.endID = findBoundID(newSince)
 		filter.startID = slices.MaxFunc([]record.SessionID{filter.startID, earlier.endID}, record.SessionID.Compare)
 	}
-	t.visitBlocks(filter, func(_ *matcher, current blockRange, selected *memberSet) {
-		t.scanEntries(current.block, selected, func(offset uint16, session entry) {
-			tally := tallies[session.campaign]
-			if tally == nil {
-				tally = &campaignTally{key: session.campaign}
-				tallies[session.campaign] = tally
-			}
-			tally.addEntry(session, current.block*blockSize+int64(offset))
-		})
-	})
+	for _, part := range campaignsQuery.ask(q, filter) {
+		for _, tally := range part {
+			tallies.addTally(*tally)
+		}
+	}
 	if !newSince.IsZero() && len(tallies) > 0 {
-		t.visitBlocks(earlier, func(_ *matcher, current blockRange, selected *memberSet) {
-			t.scanEntries(current.block, selected, func(_ uint16, session entry) { delete(tallies, session.campaign) })
-		})
+		for _, part := range campaignsQuery.ask(q, earlier) {
+			maps.DeleteFunc(tallies, func(key campaignKey, _ *campaignTally) bool { return part[key] != nil })
+		}
 	}
 	return slices.Collect(maps.Values(tallies))
 }
 
 // sortCampaigns puts those last that have only open sessions, since most are known scripts that have not finished.
 func sortCampaigns(tallies []*campaignTally, listing Listing) {
-	getRank := func(tally *campaignTally) int { return tally.openCount / tally.sessionCount }
+	getRank := func(tally *campaignTally) int { return tally.OpenCount / tally.SessionCount }
 	slices.SortFunc(tallies, func(a, b *campaignTally) int {
-		return cmp.Or(getRank(a)-getRank(b), listing.compareCounts(a.sessionCount, b.sessionCount), b.first.Compare(a.first))
+		return cmp.Or(getRank(a)-getRank(b), listing.compareCounts(a.SessionCount, b.SessionCount), b.First.Compare(a.First))
 	})
 }
 
-func (t *transaction) describeCampaigns(filter Filter, tallies []*campaignTally) []Campaign {
-	type details struct {
-		// sources has an element for each session.
-		sources  [][16]byte
-		payloads map[fieldValue]int
-	}
-	detailsByKey, startID := make(map[campaignKey]*details, len(tallies)), record.SessionID{0xff}
-	for _, tally := range tallies {
-		detailsByKey[tally.key] = &details{sources: make([][16]byte, 0, tally.sessionCount), payloads: map[fieldValue]int{}}
-		startID = slices.MinFunc([]record.SessionID{startID, tally.first}, record.SessionID.Compare)
-	}
-	filter.startID = startID
-	t.visitBlocks(filter, func(_ *matcher, current blockRange, selected *memberSet) {
-		var detailsByOffset [blockSize]*details
+type campaignDetailsRequest struct {
+	Filter   Filter
+	IsListed map[campaignKey]bool
+}
+
+// campaignDetails counts the sessions of each source and payload.
+type campaignDetails struct {
+	Sources  map[[16]byte]int
+	Payloads map[fileHash]int
+	// Protocol and Commands are those of Example, the newest session.
+	Example  record.SessionID
+	Protocol string
+	Commands []string
+
+	exampleNumber int64
+}
+
+func newCampaignDetails() *campaignDetails {
+	return &campaignDetails{Sources: map[[16]byte]int{}, Payloads: map[fileHash]int{}}
+}
+
+var campaignDetailsQuery = defineScan("campaign details", func(t *transaction, request campaignDetailsRequest) map[campaignKey]*campaignDetails {
+	detailsByKey := map[campaignKey]*campaignDetails{}
+	t.visitBlocks(request.Filter.withTerm(newTerm(termHasCommands, "")), func(_ *matcher, current blockRange, selected *memberSet) {
+		var detailsByOffset [blockSize]*campaignDetails
 		var listed memberSet
 		t.scanEntries(current.block, selected, func(offset uint16, session entry) {
-			if found := detailsByKey[session.campaign]; found != nil {
-				found.sources = append(found.sources, session.source)
-				detailsByOffset[offset] = found
-				listed.addOffset(offset)
+			if !request.IsListed[session.campaign] {
+				return
+			}
+			details := detailsByKey[session.campaign]
+			if details == nil {
+				details = newCampaignDetails()
+				detailsByKey[session.campaign] = details
+			}
+			details.Sources[session.source]++
+			detailsByOffset[offset] = details
+			if listed.addOffset(offset); compareIDs(session.id, details.Example) > 0 {
+				details.Example, details.exampleNumber = session.id, current.block*blockSize+int64(offset)
 			}
 		})
-		t.scanFileUses(current.block, &listed, func(hash [32]byte, offset uint16) { detailsByOffset[offset].payloads[formatHash(hash)]++ })
+		t.scanFileUses(current.block, &listed, func(hash fileHash, offset uint16) { detailsByOffset[offset].Payloads[hash]++ })
 	})
-	campaigns, numbers := make([]Campaign, 0, len(tallies)), make([]int64, 0, len(tallies))
+	t.loadTemplates(slices.Collect(maps.Values(detailsByKey)))
+	return detailsByKey
+})
+
+// describeCampaigns omits one that its open sessions have left since its tally.
+func (q *inquiry) describeCampaigns(filter Filter, tallies []*campaignTally) []Campaign {
+	request := campaignDetailsRequest{Filter: filter, IsListed: map[campaignKey]bool{}}
+	request.Filter.startID = record.SessionID{0xff}
 	for _, tally := range tallies {
-		found := detailsByKey[tally.key]
-		campaign := Campaign{
-			Key: tally.key.String(), Occurrence: tally.getOccurrence(), OpenCount: tally.openCount,
-			PayloadCount: len(found.payloads), Payloads: []PayloadUse{},
-		}
-		campaign.Sources, campaign.SourceCount = rankSources(found.sources)
-		for _, ranked := range mergeCounts(nil, found.payloads, maxDetailCount) {
-			campaign.Payloads = append(campaign.Payloads, PayloadUse{Content: t.findContent(ranked.Value), SessionCount: ranked.SessionCount})
-		}
-		campaigns, numbers = append(campaigns, campaign), append(numbers, tally.lastNumber)
+		request.IsListed[tally.Key] = true
+		request.Filter.startID = slices.MinFunc([]record.SessionID{request.Filter.startID, tally.First}, compareIDs)
 	}
-	t.loadTemplates(campaigns, numbers)
+	parts, campaigns := campaignDetailsQuery.ask(q, request), []Campaign{}
+	var hashes []string
+	for _, tally := range tallies {
+		details := mergeCampaignDetails(parts, tally.Key)
+		if details == nil {
+			continue
+		}
+		campaign := Campaign{
+			Key: tally.Key.String(), Protocol: details.Protocol, Occurrence: tally.getOccurrence(), OpenCount: tally.OpenCount,
+			SourceCount: len(details.Sources), Sources: rankSources(details.Sources), PayloadCount: len(details.Payloads), Payloads: []PayloadUse{}, Commands: details.Commands,
+		}
+		for _, ranked := range rankKeys(details.Payloads, func(a, b fileHash) int { return bytes.Compare(a[:], b[:]) }) {
+			use := PayloadUse{Content: Content{SHA256: formatHash(ranked)}, SessionCount: details.Payloads[ranked]}
+			campaign.Payloads, hashes = append(campaign.Payloads, use), append(hashes, use.SHA256)
+		}
+		campaigns = append(campaigns, campaign)
+	}
+	contents := q.findContents(contentsRequest{Hashes: hashes})
+	for _, campaign := range campaigns {
+		for position, use := range campaign.Payloads {
+			campaign.Payloads[position].Content = contents[use.SHA256].Content
+		}
+	}
 	return campaigns
 }
 
-func rankSources(sources [][16]byte) (ranked []RankedValue, distinctCount int) {
-	counts := make(map[[16]byte]int, len(sources)/2)
-	for _, source := range sources {
-		counts[source]++
+func mergeCampaignDetails(parts []map[campaignKey]*campaignDetails, key campaignKey) (merged *campaignDetails) {
+	for _, part := range parts {
+		details := part[key]
+		if details == nil {
+			continue
+		}
+		if merged == nil {
+			merged = newCampaignDetails()
+		}
+		for source, count := range details.Sources {
+			merged.Sources[source] += count
+		}
+		for hash, count := range details.Payloads {
+			merged.Payloads[hash] += count
+		}
+		if compareIDs(details.Example, merged.Example) > 0 {
+			merged.Example, merged.Protocol, merged.Commands = details.Example, details.Protocol, details.Commands
+		}
 	}
-	type countedSource struct {
-		source [16]byte
-		count  int
+	return merged
+}
+
+// rankKeys returns the maxDetailCount keys with the highest counts.
+func rankKeys[Key comparable](counts map[Key]int, compareKeys func(a, b Key) int) (keys []Key) {
+	for key, count := range counts {
+		if len(keys) < maxDetailCount || count >= counts[keys[maxDetailCount-1]] {
+			keys = insertLimited(keys, key, maxDetailCount, func(a, b Key) int { return cmp.Or(counts[b]-counts[a], compareKeys(a, b)) })
+		}
 	}
-	var largest []countedSource
-	for source, count := range counts {
-		largest = insertLimited(largest, countedSource{source, count}, maxDetailCount, func(a, b countedSource) int {
-			return cmp.Or(b.count-a.count, bytes.Compare(a.source[:], b.source[:]))
-		})
+	return keys
+}
+
+func rankSources(counts map[[16]byte]int) (ranked []RankedValue) {
+	for _, source := range rankKeys(counts, func(a, b [16]byte) int { return bytes.Compare(a[:], b[:]) }) {
+		ranked = append(ranked, RankedValue{Value: decodeSource(source).String(), SessionCount: counts[source]})
 	}
-	for _, current := range largest {
-		ranked = append(ranked, RankedValue{Value: decodeSource(current.source).String(), SessionCount: current.count})
-	}
-	return ranked, len(counts)
+	return ranked
 }

@@ -2,13 +2,14 @@ package index
 
 import (
 	"database/sql"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
 
 // Most commands occur once, and a map of all of them would dominate a ranking. A first pass
 // therefore sums them by hash, which bounds each count, and the second counts only those that can lead.
+
+const commandField = "command"
 
 const sketchSize = 1 << 21
 
@@ -28,44 +29,45 @@ func scanCommands(m *matcher, block int64, selected *memberSet, addCount func(fi
 
 func scanSomeCommands(isCounted func(command []byte) bool) fieldScanner {
 	return func(m *matcher, block int64, selected *memberSet, addCount func(fieldValue, int)) {
-		commands := offsetLists{}
+		commands := m.transaction.blockCommands
+		if clear(commands); commands == nil {
+			commands = offsetLists{}
+			m.transaction.blockCommands = commands
+		}
 		m.transaction.visitCommands(block, func(command, offsets []byte) {
 			if selected.countOffsets(offsets) > 0 && isCounted(command) {
 				commands[string(command)] = append(commands[string(command)], offsets...)
 			}
 		})
 		for text, offsets := range commands {
-			var members memberSet // The list can repeat a session.
-			members.addOffsets(offsets)
-			members.intersectMembers(selected, false)
-			addCount(fieldValue{text: text}, members.countMembers())
+			count := 1
+			if len(offsets) > 2 { // The list can repeat a session.
+				var members memberSet
+				members.addOffsets(offsets)
+				members.intersectMembers(selected, false)
+				count = members.countMembers()
+			}
+			addCount(fieldValue{text: text}, count)
 		}
 	}
 }
 
-func (t *transaction) rankCommands(filter Filter, limit int) Ranking {
-	sketch := make([]uint32, sketchSize)
-	t.visitBlocks(filter, func(_ *matcher, current blockRange, selected *memberSet) {
+// sketchCommands returns a scanner that skips the rare commands if all would not fit in memory, and describes those in result.
+func (t *transaction) sketchCommands(request tallyRequest, result *tally) fieldScanner {
+	sketch, sum, size := make([]uint32, sketchSize), 0, 0
+	t.visitBlocks(request.Filter, func(_ *matcher, current blockRange, selected *memberSet) {
 		t.visitCommands(current.block, func(command, offsets []byte) {
 			if count := selected.countOffsets(offsets); count > 0 {
 				sketch[xxhash.Sum64(command)%sketchSize] += uint32(count)
+				sum, size = sum+count, size+rankedValueOverhead+len(command)
 			}
 		})
 	})
-	const minBound = 4
-	var bounds []uint32
-	for _, bound := range sketch {
-		if bound >= minBound {
-			bounds = append(bounds, bound)
-		}
+	if size <= request.MaxSize/8 {
+		return scanCommands
 	}
-	if slices.Sort(bounds); limit > 0 && len(bounds) >= limit {
-		// A bound also includes repetitions within a session, and other commands with that hash.
-		threshold := bounds[len(bounds)-limit] / minBound
-		mayLead := func(command []byte) bool { return sketch[xxhash.Sum64(command)%sketchSize] >= threshold }
-		if ranking := t.rankValues(filter, scanSomeCommands(mayLead), limit, maxRankingSize); len(ranking.Values) == limit && ranking.Values[limit-1].SessionCount >= int(threshold) {
-			return ranking
-		}
-	}
-	return t.rankValues(filter, scanCommands, limit, maxRankingSize)
+	// A bound also includes repetitions within a session, and other commands with that hash.
+	maxSkippedCount := 4 + 4*sum/sketchSize
+	result.MaxUnlistedCount, result.TotalSize = maxSkippedCount, size
+	return scanSomeCommands(func(command []byte) bool { return sketch[xxhash.Sum64(command)%sketchSize] > uint32(maxSkippedCount) })
 }

@@ -101,8 +101,24 @@ func (b counterBuffer) saveCounters(t *transaction) {
 	}
 }
 
+// countersRequest is in seconds.
+type countersRequest struct{ Start, End, Step, Resolution int64 }
+
+type counterSum struct {
+	IntervalIndex, Count int64
+	Name                 string
+}
+
+var countersQuery = defineLookup("counters", func(t *transaction, request countersRequest) (sums []counterSum) {
+	var sum counterSum
+	t.scanRows(`SELECT (time - ?1) / ?2 AS interval, name, sum(value) FROM counters
+		WHERE resolution = ?3 AND time BETWEEN ?1 AND ?4 AND value > 0 GROUP BY interval, name`,
+		[]any{request.Start, request.Step, request.Resolution, request.End}, []any{&sum.IntervalIndex, &sum.Name, &sum.Count}, func() { sums = append(sums, sum) })
+	return sums
+})
+
 // GetStatistics describes the intervals that cover the period before end.
-func (x *Index) GetStatistics(ctx context.Context, end time.Time, period time.Duration) (Statistics, error) {
+func (c *Catalog) GetStatistics(ctx context.Context, end time.Time, period time.Duration) (Statistics, error) {
 	step, resolution := int64(period.Seconds())/maxIntervalCount, int64(fineResolution)
 	if step >= coarseResolution/2 {
 		resolution = coarseResolution
@@ -113,21 +129,16 @@ func (x *Index) GetStatistics(ctx context.Context, end time.Time, period time.Du
 	for intervalTime := start; intervalTime <= end.Unix(); intervalTime += step {
 		result.Intervals = append(result.Intervals, newInterval(intervalTime))
 	}
-	err := x.runRead(ctx, func(t *transaction) {
-		var intervalIndex, count int64
-		var name string
-		t.scanRows(`SELECT (time - ?1) / ?2 AS interval, name, sum(value) FROM counters
-			WHERE resolution = ?3 AND time BETWEEN ?1 AND ?4 AND value > 0 GROUP BY interval, name`,
-			[]any{start, step, resolution, end.Unix()}, []any{&intervalIndex, &name, &count}, func() {
-				result.Intervals[intervalIndex].addCount(name, count)
-				result.Total.addCount(name, count)
-			})
-	})
+	q := c.startInquiry(ctx)
+	for _, sum := range slices.Concat(countersQuery.ask(q, countersRequest{Start: start, End: end.Unix(), Step: step, Resolution: resolution})...) {
+		result.Intervals[sum.IntervalIndex].addCount(sum.Name, sum.Count)
+		result.Total.addCount(sum.Name, sum.Count)
+	}
 	for _, interval := range result.Intervals {
 		interval.addPercentiles()
 	}
 	result.Total.addPercentiles()
-	return result, err
+	return result, q.finish()
 }
 
 func newInterval(startTime int64) Interval {

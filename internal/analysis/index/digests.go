@@ -1,7 +1,9 @@
 package index
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"decoysplice/internal/analysis/upload"
@@ -24,10 +26,47 @@ func (t *transaction) saveFileType(head event.FileData, block int64) {
 		head.SHA256, block, int64(math.MaxInt64), upload.DetectType(head.Data))
 }
 
-func (t *transaction) findContent(hash string) Content {
-	content := Content{SHA256: hash}
-	t.scanRow(`SELECT name, size, type FROM digests WHERE hash = ?`, []any{hash}, &content.Name, &content.Size, &content.Type)
-	return content
+type contentsRequest struct {
+	Hashes     []string
+	ChecksRuns bool
+}
+
+// storedContent is a row of the digests table.
+type storedContent struct {
+	Content  Content
+	NameRank int64
+	HasRun   bool
+}
+
+var contentsQuery = defineLookup("contents", func(t *transaction, request contentsRequest) (contents []storedContent) {
+	for _, hash := range request.Hashes {
+		stored := storedContent{Content: Content{SHA256: hash}}
+		if t.scanRow(`SELECT name, size, type, name_rank FROM digests WHERE hash = ?`, []any{hash}, &stored.Content.Name, &stored.Content.Size, &stored.Content.Type, &stored.NameRank) {
+			stored.HasRun = request.ChecksRuns && t.hasRun(stored.Content)
+			contents = append(contents, stored)
+		}
+	}
+	return contents
+})
+
+// findContents returns an element for each of the hashes. It merges rows as saveDigest does.
+func (q *inquiry) findContents(request contentsRequest) map[string]storedContent {
+	contents := map[string]storedContent{}
+	for hashes := range slices.Chunk(request.Hashes, maxHashCount) {
+		for _, hash := range hashes {
+			contents[hash] = storedContent{Content: Content{SHA256: hash}, NameRank: math.MaxInt64}
+		}
+		for _, added := range slices.Concat(contentsQuery.ask(q, contentsRequest{Hashes: hashes, ChecksRuns: request.ChecksRuns})...) {
+			merged := contents[added.Content.SHA256]
+			if cmp.Or(cmp.Compare(added.NameRank, merged.NameRank), cmp.Compare(added.Content.Name, merged.Content.Name)) < 0 {
+				merged.NameRank, merged.Content.Name = added.NameRank, added.Content.Name
+			}
+			merged.Content.Size, merged.Content.Type = max(merged.Content.Size, added.Content.Size), max(merged.Content.Type, added.Content.Type)
+			merged.HasRun = merged.HasRun || added.HasRun
+			contents[added.Content.SHA256] = merged
+		}
+	}
+	return contents
 }
 
 // hasEarlierFile reports whether activity is a file whose content an earlier upload or report has had.

@@ -95,10 +95,14 @@ func (t *transaction) scanEntries(block int64, selected *memberSet, visit func(o
 		})
 }
 
-// visitBlocks calls visit with the sessions that filter selects in each block that has any, ordered by the blocks' first sessions.
+// visitBlocks calls visit with the sessions that filter selects in each block of t.stripe that has any, ordered by the blocks' first sessions.
 func (t *transaction) visitBlocks(filter Filter, visit func(m *matcher, current blockRange, selected *memberSet)) {
+	t.visitStripe(t.stripe, filter, visit)
+}
+
+func (t *transaction) visitStripe(blocks stripe, filter Filter, visit func(m *matcher, current blockRange, selected *memberSet)) {
 	m := newMatcher(t, filter)
-	for _, current := range t.listBlocks(m.Filter, Page{}) {
+	for _, current := range t.listBlocks(blocks, m.Filter, Page{}) {
 		if selected := m.selectMembers(current); selected != (memberSet{}) {
 			visit(m, current, &selected)
 		}

@@ -33,6 +33,8 @@ type Position struct {
 	Voids     voidHistory  `json:"voids,omitzero"`
 	Withheld  withheldLegs `json:"withheld,omitempty"`
 	Selection selection    `json:"selection,omitzero"`
+	// Cells replaces all other fields in the position of a Catalog of cells.
+	Cells map[string]Position `json:"cells,omitempty"`
 }
 
 // FeedItem is an activity with the current state of its session.
@@ -60,6 +62,8 @@ type FeedPage struct {
 	Next Position
 	// IsLast is true if the page reaches the end of the log.
 	IsLast bool
+	// Incomplete is nil, or wraps reader.ErrIncomplete and names the cells that the page and IsLast leave out.
+	Incomplete error
 }
 
 // GetPosition returns the position after all that has been indexed.
@@ -81,31 +85,6 @@ func (x *Index) GetPosition(ctx context.Context) (position Position, err error) 
 // setFilePosition moves position to the last row up to limit.
 func (t *transaction) setFilePosition(position *Position, limit int64) {
 	t.scanRow(`SELECT position, token FROM files WHERE position <= ? ORDER BY position DESC LIMIT 1`, []any{limit}, &position.FilePosition, &position.FileToken)
-}
-
-// NarrowFilter updates the index and returns a filter with which ReadFeed reads only
-// the sessions that match now, unless they exceed maxScopeSize. Its positions skip
-// sessions that match later, so they must not be saved.
-func (x *Index) NarrowFilter(ctx context.Context, filter Filter) (Filter, error) {
-	if filter.IsEmpty() {
-		return filter, nil
-	}
-	if err := cmp.Or(x.AwaitFiles(ctx), x.Update(ctx)); err != nil {
-		return filter, err
-	}
-	summaries, err := x.Search(ctx, filter, Page{Limit: maxScopeSize + 1})
-	switch {
-	case err != nil || len(summaries) > maxScopeSize:
-	case len(summaries) == 0:
-		bound := record.GetFirstSessionID(time.UnixMilli(1))
-		filter.matches = &record.Scope{Start: bound, End: bound}
-	default:
-		filter.matches = &record.Scope{Start: summaries[0].ID, End: filter.endID}
-		for _, summary := range summaries {
-			filter.matches.Members = append(filter.matches.Members, summary.ID)
-		}
-	}
-	return filter, err
 }
 
 // ReadFeed updates the index, and returns activity after position in the sessions that

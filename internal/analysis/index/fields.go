@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"unsafe"
 )
 
 // fieldValue is a RankedValue without its count.
@@ -27,7 +28,7 @@ var fieldScanners = map[string]fieldScanner{
 	"source": scanSources, "target": scanTerms(termTarget, decodeAddress),
 	"port": scanTerms(termPort, decodeText), "protocol": scanTerms(termProtocol, decodeText),
 	"user": scanCredentials(termUser), "password": scanCredentials(termPassword),
-	"command": scanCommands, "file-hash": scanTerms(termFile, decodeFileHash), "upload-hash": scanTerms(termUpload, decodeFileHash),
+	commandField: scanCommands, "file-hash": scanTerms(termFile, decodeFileHash), "upload-hash": scanTerms(termUpload, decodeFileHash),
 	"hassh": scanTerms(termHASSH, decodeText), "ja4": scanTerms(termJA4, decodeText), "url": scanTerms(termURL, decodeText),
 	"rule": scanTerms(termRule, decodeText), "persona": scanTerms(termPersona, decodeText), "campaign": scanCampaigns,
 	"asn": scanLocationField(getASN), "country": scanLocationField(getCountry), visitField: nil,
@@ -42,6 +43,20 @@ func CheckRankedField(field string) error {
 		return fmt.Errorf("the field is %.80q, expected one of %s", field, strings.Join(ListRankedFields(), ", "))
 	}
 	return nil
+}
+
+// findScanner fails t unless field is ranked. The scanner may skip the values that isNeeded,
+// unless it is nil, rejects. That must not retain them.
+func (t *transaction) findScanner(field string, isNeeded func(fieldValue) bool) fieldScanner {
+	switch {
+	case !t.checkError(CheckRankedField(field)) || field == visitField:
+		return func(*matcher, int64, *memberSet, func(fieldValue, int)) {}
+	case field == commandField && isNeeded != nil:
+		return scanSomeCommands(func(command []byte) bool {
+			return isNeeded(fieldValue{text: unsafe.String(unsafe.SliceData(command), len(command))})
+		})
+	}
+	return fieldScanners[field]
 }
 
 func scanTerms(kind termKind, decodeValue func([]byte) (fieldValue, bool)) fieldScanner {

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -27,6 +26,10 @@ type Filter struct {
 	// SkipsEarlierActivity makes ReadFeed return a session only from when it is selected.
 	SkipsEarlierActivity bool
 
+	// criteria holds the values that ParseFilter has used, and sessionPrefixes the sessions that they name.
+	criteria        url.Values
+	sessionPrefixes []string
+	requiresFiles   bool
 	// Selected identifiers are at least startID, and below endID unless it is zero.
 	startID, endID          record.SessionID
 	conditions              []condition
@@ -121,9 +124,10 @@ var exactCriteria = []string{"user", "password", "command", "whole-command", "ru
 // ParseFilter returns the filter for values, whose keys are names of Criteria.
 // It ignores other keys.
 func ParseFilter(values url.Values) (Filter, error) {
-	var filter Filter
+	filter := Filter{criteria: url.Values{}}
 	for _, criterion := range Criteria {
 		for _, value := range values[criterion.Name] {
+			filter.criteria.Add(criterion.Name, value)
 			if !slices.Contains(exactCriteria, criterion.Name) {
 				value = strings.TrimSpace(value)
 			}
@@ -255,19 +259,20 @@ func matchWholeCommand(f *Filter, value string) error {
 	return nil
 }
 
-// CheckProtocols returns an error if filter names a protocol that is neither in Protocols nor in the index.
-func (x *Index) CheckProtocols(ctx context.Context, filter Filter) (err error) {
+var termQuery = defineLookup("term", func(t *transaction, required term) bool {
+	return t.scanRow(`SELECT 1 FROM blocks CROSS JOIN postings USING (block) WHERE term = ? LIMIT 1`, []any{[]byte(required)}, new(int))
+})
+
+// CheckProtocols returns an error if filter names a protocol that is neither in Protocols nor in an index.
+func (c *Catalog) CheckProtocols(ctx context.Context, filter Filter) error {
 	for _, current := range filter.conditions {
-		name, isIndexed := string(current.first[1:]), false
 		isNamed := func(known string) bool { return newTerm(termProtocol, strings.ToLower(known)) == current.first }
-		if termKind(current.first[0]) != termProtocol || slices.ContainsFunc(x.Protocols, isNamed) {
+		if termKind(current.first[0]) != termProtocol || slices.ContainsFunc(c.Protocols, isNamed) {
 			continue
 		}
-		err = x.runRead(ctx, func(t *transaction) {
-			isIndexed = t.scanRow(`SELECT 1 FROM blocks CROSS JOIN postings USING (block) WHERE term = ? LIMIT 1`, []any{[]byte(current.first)}, new(int))
-		})
-		if !isIndexed {
-			return cmp.Or(err, fmt.Errorf("protocol %.80q: expected one of %s", name, strings.Join(x.Protocols, ", ")))
+		if q := c.startInquiry(ctx); !slices.Contains(termQuery.ask(q, current.first), true) {
+			q.addError(fmt.Errorf("protocol %.80q: expected one of %s", current.first[1:], strings.Join(c.Protocols, ", ")))
+			return q.finish()
 		}
 	}
 	return nil
@@ -276,6 +281,6 @@ func (x *Index) CheckProtocols(ctx context.Context, filter Filter) (err error) {
 // RequireFiles returns a filter that also requires an uploaded or written file.
 func (f Filter) RequireFiles() Filter {
 	f.conditions = append(slices.Clone(f.conditions), condition{first: newFileTerm(termFile, ""), last: newFileTerm(termFile, strings.Repeat("ff", sha256.Size))})
-	f.usesUploads = true
+	f.usesUploads, f.requiresFiles = true, true
 	return f
 }

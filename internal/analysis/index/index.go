@@ -36,7 +36,7 @@ const (
 	// pragmas let a power loss undo the last transactions, together with their cursor.
 	pragmas = "_pragma=busy_timeout(120000)&_pragma=page_size(8192)&_pragma=journal_mode(wal)&_pragma=synchronous(normal)&_pragma=cache_size(-32768)"
 	// maxConnectionCount bounds concurrent queries and their caches.
-	maxConnectionCount = 8
+	maxConnectionCount = maxStripeCount + 8
 	// warningLag is the delay behind the log from which Freshness has a Warning.
 	warningLag = 10 * time.Second
 	// PollInterval is the pause between two reads of the end of the log.
@@ -47,17 +47,17 @@ var errInUse = errors.New("in use by another process")
 
 // Index is the index of one capture log. It is safe for concurrent use.
 type Index struct {
+	// Catalog has only this index.
+	*Catalog
 	// ReportProgress, if not nil, receives the number of records in each step of
 	// an update. It is set before the first update.
 	ReportProgress func(recordCount int)
 	// Retention, unless zero, is that of the log. It is set before the first update.
 	Retention time.Duration
-	// Protocols and Personas name those of the deployment.
-	Protocols, Personas []string
 	// ReturnTTL is that of the deployment, and separates visits.
 	ReturnTTL time.Duration
-	// GeographyPaths names MMDB files. They are read at their first use.
-	GeographyPaths []string
+	// ListGeographyPaths, unless nil, names MMDB files. They are read once, at the first use at which there are any.
+	ListGeographyPaths func() []string
 
 	log       *reader.Reader
 	database  *sql.DB
@@ -71,10 +71,14 @@ type Index struct {
 	settledLosses atomic.Pointer[proxyLosses]
 
 	readoptionChecks rate.Sometimes
+	// reportDamage is nil unless x is an indexer.
+	reportDamage func(error)
+	// stripeSlots holds a token for each running stripe.
+	stripeSlots   chan struct{}
+	minStripeSize int
 
-	geographyLoad sync.Once
-	geography     *geography.Database
-	geographyErr  error
+	geographyMutex sync.Mutex
+	geography      *geography.Database
 
 	hasherMutex sync.Mutex
 	hasher      *hasher
@@ -93,6 +97,7 @@ type Freshness struct {
 // Open opens the index of log in directory, and creates it if necessary.
 func Open(directory string, log *reader.Reader) (*Index, error) {
 	x := &Index{log: log, directory: directory, readoptionChecks: rate.Sometimes{Interval: readoptionCheckInterval}}
+	x.Catalog, x.stripeSlots, x.minStripeSize = &Catalog{local: x}, make(chan struct{}, getStripeLimit()), minStripeSize
 	x.freshness.Store(&Freshness{})
 	x.filesTime.Store(&time.Time{})
 	x.settledLosses.Store(&proxyLosses{})
@@ -208,13 +213,13 @@ func describeLag(subject string, updateTime time.Time) string {
 // independently, so that they never delay sessions and commands.
 func (x *Index) Follow(ctx context.Context) {
 	var group sync.WaitGroup
-	group.Go(func() { repeatUpdate(ctx, x.Update) })
-	group.Go(func() { repeatUpdate(ctx, x.UpdateFiles) })
+	group.Go(func() { repeatUpdate(ctx, PollInterval, x.Update) })
+	group.Go(func() { repeatUpdate(ctx, PollInterval, x.UpdateFiles) })
 	group.Wait()
 }
 
-func repeatUpdate(ctx context.Context, update func(context.Context) error) {
-	for isFailing := false; ctx.Err() == nil; sleep.For(ctx, PollInterval) {
+func repeatUpdate(ctx context.Context, interval time.Duration, update func(context.Context) error) {
+	for isFailing := false; ctx.Err() == nil; sleep.For(ctx, interval) {
 		err := update(ctx)
 		if err != nil && !isFailing && ctx.Err() == nil {
 			slog.Warn("the index update failed and will be retried", "error", err)

@@ -61,13 +61,17 @@ func (m *matcher) findCandidates(block int64) (candidates memberSet) {
 	return candidates
 }
 
+func (m *matcher) isInRange(id record.SessionID) bool {
+	return compareIDs(id, m.startID) >= 0 && compareIDs(id, m.endID) < 0
+}
+
 // selectMembers returns the sessions of current, which is in ascending order, that meet all criteria.
 func (m *matcher) selectMembers(current blockRange) memberSet {
 	selected := m.findCandidates(current.block)
 	if current.first.Compare(m.startID) < 0 || current.last.Compare(m.endID) >= 0 {
 		var inRange memberSet
 		m.transaction.scanEntries(current.block, &selected, func(offset uint16, session entry) {
-			if session.id.Compare(m.startID) >= 0 && session.id.Compare(m.endID) < 0 {
+			if m.isInRange(session.id) {
 				inRange.addOffset(offset)
 			}
 		})

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"database/sql"
 	"encoding/hex"
+	"maps"
 	"slices"
 	"time"
 
@@ -32,20 +33,34 @@ type Payload struct {
 	HasRun bool `json:"ran"`
 }
 
+type fileHash = [sha256.Size]byte
+
 type payloadTally struct {
-	hash         [sha256.Size]byte
-	sessionCount int
+	SessionCount int
+	Last         record.SessionID
+
+	hash fileHash
 	// firstTime is in Unix nanoseconds.
 	firstTime int64
-	last      record.SessionID
 }
 
-func formatHash(hash [sha256.Size]byte) fieldValue {
-	return fieldValue{text: hex.EncodeToString(hash[:])}
+type payloadTallies map[fileHash]*payloadTally
+
+func (p payloadTallies) addUses(hash fileHash, sessionCount int, last record.SessionID) {
+	tally := p[hash]
+	if tally == nil {
+		tally = &payloadTally{hash: hash}
+		p[hash] = tally
+	}
+	if tally.SessionCount += sessionCount; compareIDs(last, tally.Last) > 0 {
+		tally.Last = last
+	}
 }
+
+func formatHash(hash fileHash) string { return hex.EncodeToString(hash[:]) }
 
 // scanFileUses calls visit for each file of the sessions selected in block, unless it is empty or only a shell's history.
-func (t *transaction) scanFileUses(block int64, selected *memberSet, visit func(hash [sha256.Size]byte, offset uint16)) {
+func (t *transaction) scanFileUses(block int64, selected *memberSet, visit func(hash fileHash, offset uint16)) {
 	if *selected == (memberSet{}) {
 		return
 	}
@@ -64,59 +79,80 @@ func (t *transaction) scanFileUses(block int64, selected *memberSet, visit func(
 	})
 }
 
-// ListPayloads returns the files of the sessions that filter selects, and their number without listing.Limit.
-func (x *Index) ListPayloads(ctx context.Context, filter Filter, listing Listing) (payloads []Payload, totalCount int, err error) {
-	payloads = []Payload{}
-	err = x.runRead(ctx, func(t *transaction) {
-		tallies := t.selectNewPayloads(t.tallyPayloads(filter), listing.NewSince)
-		totalCount = len(tallies)
-		slices.SortFunc(tallies, func(a, b *payloadTally) int {
-			if order := cmp.Or(listing.compareCounts(a.sessionCount, b.sessionCount), cmp.Compare(b.firstTime, a.firstTime)); order != 0 {
-				return order
-			}
-			return bytes.Compare(a.hash[:], b.hash[:])
-		})
-		for _, tally := range applyLimit(tallies, listing.Limit) {
-			content := t.findContent(formatHash(tally.hash).text)
-			payloads = append(payloads, Payload{Content: content, HasRun: t.hasRun(content), Occurrence: Occurrence{
-				SessionCount: tally.sessionCount, FirstTime: time.Unix(0, tally.firstTime).UTC(), LastTime: tally.last.GetStartTime().UTC(), Example: tally.last,
-			}})
-		}
-	})
-	return payloads, totalCount, err
-}
-
-func (t *transaction) tallyPayloads(filter Filter) map[[sha256.Size]byte]*payloadTally {
-	tallies := map[[sha256.Size]byte]*payloadTally{}
+var payloadsQuery = defineScan("payloads", func(t *transaction, filter Filter) payloadTallies {
+	tallies := payloadTallies{}
 	var ids [blockSize]record.SessionID
 	t.visitBlocks(filter, func(_ *matcher, current blockRange, selected *memberSet) {
 		t.scanEntries(current.block, selected, func(offset uint16, session entry) { ids[offset] = session.id })
-		t.scanFileUses(current.block, selected, func(hash [sha256.Size]byte, offset uint16) {
-			tally := tallies[hash]
-			if tally == nil {
-				tally = &payloadTally{hash: hash}
-				tallies[hash] = tally
-			}
-			if tally.sessionCount++; ids[offset].Compare(tally.last) > 0 {
-				tally.last = ids[offset]
-			}
-		})
+		t.scanFileUses(current.block, selected, func(hash fileHash, offset uint16) { tallies.addUses(hash, 1, ids[offset]) })
 	})
 	return tallies
-}
+})
 
-// selectNewPayloads sets the firstTime of tallies, and returns those for which it is not before newSince.
-func (t *transaction) selectNewPayloads(tallies map[[sha256.Size]byte]*payloadTally, newSince time.Time) (selected []*payloadTally) {
+// maxHashCount bounds the size of a request.
+const maxHashCount = 1 << 19
+
+// firstTimesQuery returns the first time of each hash in Unix nanoseconds, or 0.
+var firstTimesQuery = defineLookup("first times", func(t *transaction, hashes []fileHash) []int64 {
+	positions, firstTimes := make(map[fileHash]int, len(hashes)), make([]int64, len(hashes))
+	for position, hash := range hashes {
+		positions[hash] = position
+	}
 	var text sql.RawBytes
 	var firstTime int64
-	t.scanRows(`SELECT hash, first_time FROM digests WHERE first_time >= ?`, []any{max(newSince.UnixMicro(), 0) * 1000}, []any{&text, &firstTime}, func() {
-		var hash [sha256.Size]byte
+	t.scanRows(`SELECT hash, first_time FROM digests WHERE first_time >= 0`, nil, []any{&text, &firstTime}, func() {
+		var hash fileHash
 		if len(text) != hex.EncodedLen(sha256.Size) {
 			return
 		}
-		if _, err := hex.Decode(hash[:], text); err == nil && tallies[hash] != nil && tallies[hash].firstTime == 0 {
-			tallies[hash].firstTime, selected = firstTime, append(selected, tallies[hash])
+		_, err := hex.Decode(hash[:], text)
+		if position, isListed := positions[hash]; err == nil && isListed {
+			firstTimes[position] = firstTime
 		}
 	})
-	return selected
+	return firstTimes
+})
+
+// ListPayloads returns the files of the sessions that filter selects, and their number without listing.Limit.
+func (c *Catalog) ListPayloads(ctx context.Context, filter Filter, listing Listing) (payloads []Payload, totalCount int, err error) {
+	q, merged := c.startSearch(ctx, filter), payloadTallies{}
+	for _, part := range payloadsQuery.ask(q, filter) {
+		for hash, tally := range part {
+			merged.addUses(hash, tally.SessionCount, tally.Last)
+		}
+	}
+	tallies := q.selectNewPayloads(merged, listing.NewSince)
+	slices.SortFunc(tallies, func(a, b *payloadTally) int {
+		if order := cmp.Or(listing.compareCounts(a.SessionCount, b.SessionCount), cmp.Compare(b.firstTime, a.firstTime)); order != 0 {
+			return order
+		}
+		return bytes.Compare(a.hash[:], b.hash[:])
+	})
+	listed, request := applyLimit(tallies, listing.Limit), contentsRequest{ChecksRuns: true}
+	for _, tally := range listed {
+		request.Hashes = append(request.Hashes, formatHash(tally.hash))
+	}
+	payloads, contents := []Payload{}, q.findContents(request)
+	for position, tally := range listed {
+		content := contents[request.Hashes[position]]
+		payloads = append(payloads, Payload{Content: content.Content, HasRun: content.HasRun, Occurrence: Occurrence{
+			SessionCount: tally.SessionCount, FirstTime: time.Unix(0, tally.firstTime).UTC(), LastTime: tally.Last.GetStartTime().UTC(), Example: tally.Last,
+		}})
+	}
+	return payloads, len(tallies), q.finish()
+}
+
+// selectNewPayloads sets the firstTime of tallies, and returns those for which it is not before newSince.
+func (q *inquiry) selectNewPayloads(tallies payloadTallies, newSince time.Time) []*payloadTally {
+	for hashes := range slices.Chunk(slices.Collect(maps.Keys(tallies)), maxHashCount) {
+		for _, firstTimes := range firstTimesQuery.ask(q, hashes) {
+			for position, firstTime := range firstTimes {
+				if tally := tallies[hashes[position]]; firstTime != 0 {
+					tally.firstTime = min(firstTime, cmp.Or(tally.firstTime, firstTime))
+				}
+			}
+		}
+	}
+	minTime := max(max(newSince.UnixMicro(), 0)*1000, 1)
+	return slices.DeleteFunc(slices.Collect(maps.Values(tallies)), func(tally *payloadTally) bool { return tally.firstTime < minTime })
 }

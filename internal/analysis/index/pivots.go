@@ -35,23 +35,32 @@ type Pivot struct {
 }
 
 // ListPivots returns the values by which related sessions can be found.
-func (x *Index) ListPivots(ctx context.Context, id record.SessionID) (pivots []Pivot, err error) {
-	err = x.runRead(ctx, func(t *transaction) {
-		state, _ := t.findSession(id)
-		pivots = []Pivot{{Field: "visit", Value: id.String()}, {Field: "campaign", Value: state.Campaign}, {Field: "hassh", Value: state.HASSH}, {Field: "ja4", Value: state.JA4}}
-		if database, _ := x.loadGeography(); database != nil { // A filter on a location reports a damaged file.
-			location := database.Locate(state.Source.Addr())
-			pivots = append(pivots, Pivot{Field: "asn", Value: location.ASN, Label: location.Organization}, Pivot{Field: "country", Value: location.Country})
-		}
-		for _, name := range state.Rules {
-			pivots = append(pivots, Pivot{Field: "rule", Value: name})
-		}
-		for _, url := range state.URLs {
-			pivots = append(pivots, Pivot{Field: "url", Value: url})
-		}
-	})
-	return slices.DeleteFunc(pivots, func(pivot Pivot) bool { return pivot.Value == "" }), err
+func (c *Catalog) ListPivots(ctx context.Context, id record.SessionID) ([]Pivot, error) {
+	q := c.startInquiry(ctx)
+	if pivots := slices.Concat(pivotsQuery.ask(q, id)...); len(pivots) > 0 {
+		return pivots, nil
+	}
+	return []Pivot{}, q.finish()
 }
+
+var pivotsQuery = defineLookup("pivots", func(t *transaction, id record.SessionID) []Pivot {
+	state, _ := t.findSession(id)
+	if state.HighestSequence == 0 {
+		return nil
+	}
+	pivots := []Pivot{{Field: "visit", Value: id.String()}, {Field: "campaign", Value: state.Campaign}, {Field: "hassh", Value: state.HASSH}, {Field: "ja4", Value: state.JA4}}
+	if database, _ := t.index.loadGeography(); database != nil { // A filter on a location reports a damaged file.
+		location := database.Locate(state.Source.Addr())
+		pivots = append(pivots, Pivot{Field: "asn", Value: location.ASN, Label: location.Organization}, Pivot{Field: "country", Value: location.Country})
+	}
+	for _, name := range state.Rules {
+		pivots = append(pivots, Pivot{Field: "rule", Value: name})
+	}
+	for _, url := range state.URLs {
+		pivots = append(pivots, Pivot{Field: "url", Value: url})
+	}
+	return slices.DeleteFunc(pivots, func(pivot Pivot) bool { return pivot.Value == "" })
+})
 
 // addPivot keeps the lowest values, which do not depend on the order of arrival.
 func addPivot(values *[]string, added string) {
@@ -123,11 +132,20 @@ func (f Filter) AcceptsRule(name string) bool {
 }
 
 func (x *Index) loadGeography() (*geography.Database, error) {
-	if len(x.GeographyPaths) == 0 {
+	x.geographyMutex.Lock()
+	defer x.geographyMutex.Unlock()
+	if x.geography == nil && x.ListGeographyPaths != nil {
+		if paths := x.ListGeographyPaths(); len(paths) > 0 {
+			var err error
+			if x.geography, err = geography.Open(paths); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if x.geography == nil {
 		return nil, ErrNoGeography
 	}
-	x.geographyLoad.Do(func() { x.geography, x.geographyErr = geography.Open(x.GeographyPaths) })
-	return x.geography, x.geographyErr
+	return x.geography, nil
 }
 
 // locateSource is not stored in the index, so that a newer file needs no rebuild.
@@ -135,6 +153,9 @@ func (t *transaction) locateSource(source [16]byte) geography.Location {
 	const maxCacheSize = 1 << 19
 	location := t.locations[source]
 	if location == nil {
+		if t.err != nil {
+			return geography.Location{}
+		}
 		database, err := t.index.loadGeography()
 		if !t.checkError(err) {
 			return geography.Location{}

@@ -72,12 +72,12 @@ func hashFileVersion(change event.FileChange) uint64 {
 // IsHidden reports whether details comes from a leg that has not been promoted, or
 // is a file that the emulator has reported and a replay has written again.
 func (s Summary) IsHidden(details event.Event) bool {
-	if change, isChange := details.(event.FileChange); isChange && s.legs != nil && !change.IsEmulated && change.Cause.Input == 0 {
-		if _, isReplayed := slices.BinarySearch(s.legs.EmulatedFiles, hashFileVersion(change)); isReplayed {
+	if change, isChange := details.(event.FileChange); isChange && s.Reports != nil && !change.IsEmulated && change.Cause.Input == 0 {
+		if _, isReplayed := slices.BinarySearch(s.Reports.EmulatedFiles, hashFileVersion(change)); isReplayed {
 			return true
 		}
 	}
-	return !s.legs.isPromoted(event.FindReportingLeg(details))
+	return !s.Reports.isPromoted(event.FindReportingLeg(details))
 }
 
 // withheldLeg is a leg whose reports a consumer has passed without getting them.
@@ -114,7 +114,7 @@ func (w *withheldLegs) addActivities(t *transaction, activities []Activity) (rel
 				continue
 			}
 			switch state := findState(key.Session); {
-			case state.legs.isPromoted(key.Leg):
+			case state.Reports.isPromoted(key.Leg):
 				if expiryTimes[key] != 0 {
 					released[key] = true
 					delete(expiryTimes, key)

@@ -1,20 +1,12 @@
 package index
 
 import (
-	"cmp"
 	"context"
-	"hash/maphash"
+	"maps"
 	"slices"
 	"strings"
 
 	"decoysplice/internal/analysis/sanitize"
-)
-
-const (
-	// maxRankingSize bounds the memory of the values that a ranking counts.
-	maxRankingSize = 64 << 20
-	// rankedValueOverhead approximates the memory of a counted value without its text.
-	rankedValueOverhead = 64
 )
 
 // Ranking lists the values of a field that the most sessions have.
@@ -40,81 +32,108 @@ func (v RankedValue) FormatCriterion(field string) (name, value string) {
 	if _, resemblesDigest := parseDigest(value); resemblesDigest && !v.IsDigest {
 		value = strings.Replace(value, ":", `‹\x3a›`, 1)
 	}
-	if field == "command" {
+	if field == commandField {
 		return "whole-command", value
 	}
 	return field, value
 }
 
 // RankValues returns the limit most frequent values of field in the sessions that filter selects.
-func (x *Index) RankValues(ctx context.Context, filter Filter, field string, limit int) (ranking Ranking, err error) {
+func (c *Catalog) RankValues(ctx context.Context, filter Filter, field string, limit int) (Ranking, error) {
 	if err := CheckRankedField(field); err != nil {
 		return Ranking{}, err
 	}
-	err = x.runRead(ctx, func(t *transaction) {
-		switch field {
-		case visitField:
-			ranking = t.rankVisits(filter, limit)
-		case "command":
-			ranking = t.rankCommands(filter, limit)
-		default:
-			ranking = t.rankValues(filter, fieldScanners[field], limit, maxRankingSize)
+	q := c.startSearch(ctx, filter)
+	ranking := q.rankValues(tallyRequest{Filter: filter, Field: field, Limit: limit, MaxSize: maxTallySize})
+	if slices.ContainsFunc(ranking.Values, func(value RankedValue) bool { return value.IsDigest }) {
+		for _, texts := range textsQuery.ask(q, ranking.Values) {
+			for position, text := range texts {
+				ranking.Values[position].Value, ranking.Values[position].IsDigest = text, false
+			}
 		}
-		for index, ranked := range ranking.Values {
-			resolved := t.resolveDigest(fieldValue{text: ranked.Value, isDigest: ranked.IsDigest})
-			ranking.Values[index] = RankedValue{Value: resolved.text, IsDigest: resolved.isDigest, SessionCount: ranked.SessionCount, Label: t.labels[ranked.Value]}
-		}
-	})
-	return ranking, err
+	}
+	return ranking, q.finish()
 }
 
-// rankValues keeps about maxSize bytes of values in memory. If there are more, it ranks those that
-// survive a pruning, and unless these provably lead, all values in partitions that fit.
-func (t *transaction) rankValues(filter Filter, scanField fieldScanner, limit, maxSize int) Ranking {
-	counts, size, totalSize, maxLostCount := make(map[fieldValue]int), 0, 0, 0
-	sessionCount := t.countValues(filter, scanField, func(value fieldValue, count int) {
-		previousCount := len(counts)
-		if counts[value] += count; len(counts) > previousCount {
-			size += rankedValueOverhead + len(value.text)
-			totalSize += rankedValueOverhead + len(value.text)
+// textsQuery returns the texts that an index has for the digests among values, by position.
+var textsQuery = defineLookup("texts", func(t *transaction, values []RankedValue) map[int]string {
+	texts := map[int]string{}
+	for position, value := range values {
+		if resolved := t.resolveDigest(value.getKey()); value.IsDigest && !resolved.isDigest {
+			texts[position] = resolved.text
 		}
-		if size > maxSize {
-			var lostCount int
-			size, lostCount = pruneCounts(counts, size, maxSize/2)
-			maxLostCount += lostCount
-		}
-	})
-	countSubset := func(isMember func(fieldValue) bool) map[fieldValue]int {
-		subset := make(map[fieldValue]int)
-		t.countValues(filter, scanField, func(value fieldValue, count int) {
-			if isMember(value) {
-				subset[value] += count
+	}
+	return texts
+})
+
+func (v RankedValue) getKey() fieldValue { return fieldValue{text: v.Value, isDigest: v.IsDigest} }
+
+// rankValues is exact. The first round bounds each value's count. That is final for a value which
+// each stripe has counted whole, and a second round counts the others that can lead. If a value that
+// no stripe has listed could lead too, all values are counted by their hashes.
+func (q *inquiry) rankValues(request tallyRequest) Ranking {
+	sum := sumTallies(tallyQuery.ask(q, request))
+	values := mergeCounts([]RankedValue{}, sum.counts, request.Limit)
+	var minCount int
+	if request.Limit > 0 && len(values) == request.Limit {
+		minCount = values[request.Limit-1].SessionCount
+	}
+	switch {
+	case request.Limit <= 0 || sum.maxOmittedCount == 0:
+	case minCount > sum.maxOmittedCount:
+		for value, count := range sum.counts {
+			if slack := sum.maxOmittedCount - sum.knownCounts[value]; slack > 0 && count+slack >= minCount {
+				request.Candidates = append(request.Candidates, RankedValue{Value: value.text, IsDigest: value.isDigest})
 			}
-		})
-		return subset
-	}
-	if maxLostCount > 0 {
-		counts = countSubset(func(value fieldValue) bool { return counts[value] > 0 })
-	}
-	values := mergeCounts([]RankedValue{}, counts, limit)
-	if maxLostCount > 0 && limit > 0 && (len(values) < limit || values[limit-1].SessionCount <= maxLostCount) {
-		values = values[:0]
-		seed, partitionCount := maphash.MakeSeed(), uint64(totalSize/maxSize+1)
-		for index := range partitionCount {
-			values = mergeCounts(values, countSubset(func(value fieldValue) bool { return maphash.String(seed, value.text)%partitionCount == index }), limit)
 		}
+		if len(request.Candidates) > 0 {
+			maps.Copy(sum.counts, sumTallies(tallyQuery.ask(q, request)).counts)
+			values = mergeCounts(values[:0], sum.counts, request.Limit)
+		}
+	default:
+		values, sum.labels = q.rankByHashes(request, sum.totalSize)
 	}
-	return Ranking{SessionCount: sessionCount, Values: values}
+	for position := range values {
+		values[position].Label = sum.labels[values[position].Value]
+	}
+	return Ranking{SessionCount: sum.sessionCount, Values: values}
+}
+
+// tallySum adds up the tallies of all stripes.
+type tallySum struct {
+	sessionCount, maxOmittedCount, totalSize int
+	// knownCounts holds the part of maxOmittedCount that does not apply to a value, since stripes have listed it.
+	counts, knownCounts map[fieldValue]int
+	labels              map[string]string
+}
+
+func sumTallies(tallies []tally) tallySum {
+	sum := tallySum{counts: map[fieldValue]int{}, knownCounts: map[fieldValue]int{}, labels: map[string]string{}}
+	for _, current := range tallies {
+		sum.sessionCount, sum.totalSize = sum.sessionCount+current.SessionCount, sum.totalSize+current.TotalSize
+		sum.maxOmittedCount += current.MaxPrunedCount + current.MaxUnlistedCount
+		for _, value := range current.Values {
+			if sum.counts[value.getKey()] += value.SessionCount; current.MaxUnlistedCount > 0 {
+				sum.knownCounts[value.getKey()] += current.MaxUnlistedCount
+			}
+		}
+		maps.Copy(sum.labels, current.Labels)
+	}
+	return sum
+}
+
+func compareRanks(a, b RankedValue) int {
+	if a.SessionCount != b.SessionCount {
+		return b.SessionCount - a.SessionCount
+	}
+	return strings.Compare(a.Value, b.Value)
 }
 
 // mergeCounts returns the limit most frequent of values and counts, which are disjoint.
 func mergeCounts(values []RankedValue, counts map[fieldValue]int, limit int) []RankedValue {
-	compareValues := func(a, b RankedValue) int {
-		return cmp.Or(b.SessionCount-a.SessionCount, strings.Compare(a.Value, b.Value))
-	}
 	// Sorting whenever the list has doubled keeps the time linear for a small limit.
 	sortValues := func() {
-		slices.SortFunc(values, compareValues)
+		slices.SortFunc(values, compareRanks)
 		values = values[:min(len(values), limit)]
 	}
 	var minCount int
@@ -129,28 +148,4 @@ func mergeCounts(values []RankedValue, counts map[fieldValue]int, limit int) []R
 	}
 	sortValues()
 	return values
-}
-
-// pruneCounts deletes the rarest values until size is at most targetSize.
-func pruneCounts(counts map[fieldValue]int, size, targetSize int) (remainingSize, maxDeletedCount int) {
-	for threshold := 1; size > targetSize; threshold *= 2 {
-		for value, count := range counts {
-			if count <= threshold && size > targetSize {
-				delete(counts, value)
-				size -= rankedValueOverhead + len(value.text)
-				maxDeletedCount = max(maxDeletedCount, count)
-			}
-		}
-	}
-	return size, maxDeletedCount
-}
-
-// countValues calls addCount for each block and value of the selected sessions, and
-// returns the number of those.
-func (t *transaction) countValues(filter Filter, scanField fieldScanner, addCount func(fieldValue, int)) (sessionCount int) {
-	t.visitBlocks(filter, func(m *matcher, current blockRange, selected *memberSet) {
-		sessionCount += selected.countMembers()
-		scanField(m, current.block, selected, addCount)
-	})
-	return sessionCount
 }

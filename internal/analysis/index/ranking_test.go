@@ -48,17 +48,22 @@ func TestRankingAgreesWithAScan(t *testing.T) {
 			}
 		}
 	}
-	testenv.RequireNoError(t, x.runRead(t.Context(), func(tx *transaction) {
-		for _, limit := range []int{0, 6, 40} {
-			if sketched := tx.rankCommands(Filter{}, limit).Values; !slices.Equal(sketched, tx.rankValues(Filter{}, scanCommands, limit, maxRankingSize).Values) {
-				t.Errorf("with limit %d, the sketch changes the ranking to %v", limit, sketched)
-			}
-			whole, pruned := tx.rankValues(Filter{}, scanCommands, limit, maxRankingSize).Values, tx.rankValues(Filter{}, scanCommands, limit, 4096).Values
-			if !slices.Equal(pruned, whole) {
-				t.Errorf("at its memory limit the ranking is %v, expected %v", pruned, whole)
+	x.minStripeSize = 1
+	for _, field := range []string{commandField, "source", "password"} {
+		q := x.startInquiry(t.Context())
+		all := map[fieldValue]int{}
+		testenv.RequireNoError(t, x.runRead(t.Context(), func(tx *transaction) {
+			tx.countValues(Filter{}, fieldScanners[field], func(value fieldValue, count int) { all[value] += count })
+		}))
+		for _, limit := range []int{0, 1, 6, 40, 400} {
+			for _, maxSize := range []int{maxTallySize, 64 << 10, 4096} {
+				expected, actual := mergeCounts(nil, all, limit), q.rankValues(tallyRequest{Field: field, Limit: limit, MaxSize: maxSize}).Values
+				if testenv.RequireNoError(t, q.finish()); !slices.Equal(actual, expected) {
+					t.Errorf("in %d bytes, the ranking of %s is %v, expected %v", maxSize, field, actual, expected)
+				}
 			}
 		}
-	}))
+	}
 }
 
 func TestRankingShowsADigestOnlyPastTheTextLimit(t *testing.T) {

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,9 +30,9 @@ type Page struct {
 
 func (p Page) compareIDs(a, b record.SessionID) int {
 	if p.NewestFirst {
-		return b.Compare(a)
+		return compareIDs(b, a)
 	}
-	return a.Compare(b)
+	return compareIDs(a, b)
 }
 
 func (p Page) isOnEarlierPage(id record.SessionID) bool {
@@ -46,47 +45,81 @@ type blockRange struct {
 	first, last record.SessionID
 }
 
-// Search returns one page of the sessions that filter selects, by start time.
-func (x *Index) Search(ctx context.Context, filter Filter, page Page) ([]Summary, error) {
-	summaries := []Summary{}
-	err := x.runRead(ctx, func(t *transaction) {
-		m := newMatcher(t, filter)
-		var ids []record.SessionID
-		for _, current := range t.listBlocks(m.Filter, page) {
-			if len(ids) == page.Limit && page.compareIDs(current.first, ids[len(ids)-1]) > 0 {
-				break
-			}
-			ids = append(ids, slices.DeleteFunc(m.confirmCandidates(m.listCandidates(current.block)), page.isOnEarlierPage)...)
-			slices.SortFunc(ids, page.compareIDs)
-			ids = ids[:min(len(ids), page.Limit)]
-		}
-		for _, id := range ids {
-			state, _ := t.findSession(id)
-			summaries = append(summaries, state.Summary)
-		}
-	})
-	return summaries, err
+type searchRequest struct {
+	Filter Filter
+	Page   Page
 }
+
+// searchQuery returns the first sessions of a page that a stripe has.
+var searchQuery = defineScan("search", func(t *transaction, request searchRequest) (ids []record.SessionID) {
+	m, page := newMatcher(t, request.Filter), request.Page
+	for _, current := range t.listBlocks(t.stripe, m.Filter, page) {
+		if page.Limit <= 0 || len(ids) == page.Limit && page.compareIDs(current.first, ids[len(ids)-1]) > 0 {
+			break
+		}
+		candidates := m.findCandidates(current.block)
+		t.scanEntries(current.block, &candidates, func(_ uint16, session entry) {
+			if m.isInRange(session.id) && !page.isOnEarlierPage(session.id) {
+				ids = append(ids, session.id)
+			}
+		})
+		slices.SortFunc(ids, page.compareIDs)
+		ids = ids[:min(len(ids), page.Limit)]
+	}
+	return ids
+})
+
+// findSessions returns the sessions of page, and any further ones before which none is missing.
+func (q *inquiry) findSessions(filter Filter, page Page) (ids []record.SessionID, isLast bool) {
+	var ends []record.SessionID
+	for _, part := range searchQuery.ask(q, searchRequest{Filter: filter, Page: page}) {
+		if ids = append(ids, part...); len(part) > 0 && len(part) == page.Limit {
+			ends = append(ends, part[len(part)-1])
+		}
+	}
+	slices.SortFunc(ids, page.compareIDs)
+	if ids = slices.Compact(ids); len(ends) == 0 {
+		return ids, true
+	}
+	return ids[:slices.Index(ids, slices.MinFunc(ends, page.compareIDs))+1], false
+}
+
+// Search returns one page of the sessions that filter selects, by start time.
+func (c *Catalog) Search(ctx context.Context, filter Filter, page Page) ([]Summary, error) {
+	q := c.startSearch(ctx, filter)
+	ids, _ := q.findSessions(filter, page)
+	summaries := append([]Summary{}, mergeSummaries(summariesQuery.ask(q, applyLimit(ids, page.Limit)))...)
+	if page.NewestFirst {
+		slices.Reverse(summaries)
+	}
+	return summaries, q.finish()
+}
+
+var countQuery = defineScan("count", func(t *transaction, filter Filter) (sessionCount int) {
+	t.visitBlocks(filter, func(_ *matcher, _ blockRange, selected *memberSet) { sessionCount += selected.countMembers() })
+	return sessionCount
+})
 
 // CountSessions returns the number of sessions that filter selects, and of those
 // that start with the session first or after it.
-func (x *Index) CountSessions(ctx context.Context, filter Filter, first record.SessionID) (totalCount, newerCount int, err error) {
-	countSessions := func(t *transaction) int {
-		return t.countValues(filter, func(*matcher, int64, *memberSet, func(fieldValue, int)) {}, nil)
-	}
-	err = x.runRead(ctx, func(t *transaction) {
-		totalCount = countSessions(t)
-		if first != (record.SessionID{}) {
-			filter.startID = slices.MaxFunc([]record.SessionID{first, filter.startID}, record.SessionID.Compare)
-			newerCount = countSessions(t)
+func (c *Catalog) CountSessions(ctx context.Context, filter Filter, first record.SessionID) (totalCount, newerCount int, err error) {
+	q := c.startSearch(ctx, filter)
+	countSessions := func() (sum int) {
+		for _, count := range countQuery.ask(q, filter) {
+			sum += count
 		}
-	})
-	return totalCount, newerCount, err
+		return sum
+	}
+	if totalCount = countSessions(); first != (record.SessionID{}) {
+		filter.startID = slices.MaxFunc([]record.SessionID{first, filter.startID}, record.SessionID.Compare)
+		newerCount = countSessions()
+	}
+	return totalCount, newerCount, q.finish()
 }
 
-// listBlocks returns the blocks that may hold sessions of page, ordered by their
+// listBlocks returns the blocks of share that may hold sessions of page, ordered by their
 // first session. Their ranges overlap, because sessions arrive out of order.
-func (t *transaction) listBlocks(filter Filter, page Page) (blocks []blockRange) {
+func (t *transaction) listBlocks(share stripe, filter Filter, page Page) (blocks []blockRange) {
 	var block int64
 	var first, last []byte
 	t.scanRows(`SELECT block, first_id, last_id FROM blocks WHERE last_id >= ? AND first_id < ?`,
@@ -94,7 +127,7 @@ func (t *transaction) listBlocks(filter Filter, page Page) (blocks []blockRange)
 			if page.NewestFirst {
 				first, last = last, first
 			}
-			if !page.isOnEarlierPage(record.SessionID(last)) {
+			if share.containsKey(uint64(block)) && !page.isOnEarlierPage(record.SessionID(last)) {
 				blocks = append(blocks, blockRange{block: block, first: record.SessionID(first), last: record.SessionID(last)})
 			}
 		})
@@ -102,29 +135,38 @@ func (t *transaction) listBlocks(filter Filter, page Page) (blocks []blockRange)
 	return blocks
 }
 
-// ListSessions calls visit for every session that filter selects, oldest first.
-func (x *Index) ListSessions(ctx context.Context, filter Filter, visit func(Summary) error) error {
-	for page := (Page{Limit: listPageSize}); ; {
-		summaries, err := x.Search(ctx, filter, page)
-		if err != nil {
-			return err
+// visitPages passes the sessions that filter selects to visit, oldest first, in groups of at most groupSize.
+func (q *inquiry) visitPages(filter Filter, groupSize int, visit func([]record.SessionID) error) error {
+	var ids []record.SessionID
+	for page, isLast := (Page{Limit: listPageSize}), false; !isLast; {
+		ids, isLast = q.findSessions(filter, page)
+		for group := range slices.Chunk(ids, groupSize) {
+			if err := visit(group); err != nil {
+				return err
+			}
+			page.After = group[len(group)-1]
 		}
-		for _, summary := range summaries {
+	}
+	return q.finish()
+}
+
+// ListSessions calls visit for every session that filter selects, oldest first.
+func (c *Catalog) ListSessions(ctx context.Context, filter Filter, visit func(Summary) error) error {
+	q := c.startSearch(ctx, filter)
+	return q.visitPages(filter, listPageSize, func(ids []record.SessionID) error {
+		for _, summary := range mergeSummaries(summariesQuery.ask(q, ids)) {
 			if err := visit(summary); err != nil {
 				return err
 			}
-			page.After = summary.ID
 		}
-		if len(summaries) < page.Limit {
-			return nil
-		}
-	}
+		return nil
+	})
 }
 
 // visitSessions calls visit for every session that filter selects, in any order.
 func (t *transaction) visitSessions(filter Filter, visit func(sessionState)) {
 	m := newMatcher(t, filter)
-	for _, current := range t.listBlocks(m.Filter, Page{}) {
+	for _, current := range t.listBlocks(t.stripe, m.Filter, Page{}) {
 		for _, id := range m.confirmCandidates(m.listCandidates(current.block)) {
 			state, _ := t.findSession(id)
 			visit(state)
@@ -133,9 +175,13 @@ func (t *transaction) visitSessions(filter Filter, visit func(sessionState)) {
 }
 
 // FindSession returns the only session whose identifier starts with prefix.
-func (x *Index) FindSession(ctx context.Context, prefix string) (summary Summary, findErr error) {
-	err := x.runRead(ctx, func(t *transaction) { summary, findErr = t.findByPrefix(prefix) })
-	return summary, cmp.Or(err, findErr)
+func (c *Catalog) FindSession(ctx context.Context, prefix string) (Summary, error) {
+	q := c.startInquiry(ctx)
+	summary := q.findByPrefix(prefix)
+	if summary.ID.String() == strings.ToLower(prefix) && summary.LastSequence > 0 {
+		return summary, nil // No missing cell can change that.
+	}
+	return summary, q.finish()
 }
 
 // parsePrefix returns the range of the identifiers that start with prefix.
@@ -149,22 +195,32 @@ func parsePrefix(prefix string) (first, last record.SessionID, err error) {
 	return first, last, err
 }
 
-func (t *transaction) findByPrefix(prefix string) (Summary, error) {
+// listByPrefix returns at most two sessions, and none for an invalid prefix.
+func (t *transaction) listByPrefix(prefix string) (matches []Summary) {
 	first, last, err := parsePrefix(prefix)
 	if err != nil {
-		return Summary{}, err
+		return nil
 	}
-	var matches []Summary
 	var id []byte
 	t.scanRows(`SELECT id FROM sessions WHERE id BETWEEN ? AND ? AND state ->> 'is_expired' IS NULL LIMIT 2`, []any{first[:], last[:]}, []any{&id}, func() {
 		state, _ := t.findSession(record.SessionID(id))
 		matches = append(matches, state.Summary)
 	})
-	switch {
-	case len(matches) == 0:
-		return Summary{}, fmt.Errorf("%w: %s", ErrNotFound, prefix)
-	case len(matches) > 1:
-		return Summary{}, fmt.Errorf("prefix %s is %w: it matches %s and %s", prefix, ErrAmbiguous, matches[0].ID, matches[1].ID)
+	return matches
+}
+
+var prefixQuery = defineLookup("prefix", (*transaction).listByPrefix)
+
+func (q *inquiry) findByPrefix(prefix string) Summary {
+	_, _, err := parsePrefix(prefix)
+	q.addError(err)
+	switch matches := mergeSummaries(prefixQuery.ask(q, prefix)); len(matches) {
+	case 0:
+		q.addError(fmt.Errorf("%w: %s", ErrNotFound, prefix))
+	case 1:
+		return matches[0]
+	default:
+		q.addError(fmt.Errorf("prefix %s is %w: it matches %s and %s", prefix, ErrAmbiguous, matches[0].ID, matches[1].ID))
 	}
-	return matches[0], nil
+	return Summary{}
 }

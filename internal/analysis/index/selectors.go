@@ -51,7 +51,7 @@ func matchExclusion(f *Filter, pair string) error {
 	if err == nil && excluded.IsEmpty() {
 		err = errors.New("expected a value after =")
 	}
-	f.usesUploads = f.usesUploads || excluded.usesUploads
+	f.usesUploads, f.sessionPrefixes = f.usesUploads || excluded.usesUploads, append(f.sessionPrefixes, excluded.sessionPrefixes...)
 	f.selectors = append(f.selectors, selector{isFixed: !excluded.needsSelection(), bind: func(t *transaction) memberFinder {
 		m := newMatcher(t, excluded)
 		return func(block int64, candidates *memberSet) memberSet {

@@ -60,8 +60,8 @@ type Summary struct {
 	// LastSequence is that of the session's last command or event.
 	LastSequence uint64 `json:"-"`
 
-	// legs is nil unless a follower was promoted or a decoy has reported a file. The pointer keeps Summary comparable.
-	legs *legHistory
+	// Reports is nil unless a follower was promoted or a decoy has reported a file. The pointer keeps Summary comparable.
+	Reports *legHistory `json:"-"`
 }
 
 // GetMessageProtocol returns the protocol of the session's messages, and of the rules that apply to them.
@@ -137,7 +137,7 @@ func (t *transaction) findSession(id record.SessionID) (state sessionState, foun
 		t.checkError(exactjson.Unmarshal(encoded, &state))
 	state.LastSequence = state.HighestSequence
 	if len(state.Legs.Promoted) > 0 || state.HasFileReports {
-		state.legs = new(state.Legs)
+		state.Reports = new(state.Legs)
 	}
 	return state, found
 }

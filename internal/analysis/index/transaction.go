@@ -32,12 +32,16 @@ type transaction struct {
 	tx         *sql.Tx
 	statements map[string]*sql.Stmt
 	err        error
+	// stripe holds the blocks that a query reads.
+	stripe stripe
 	// activityTimes holds lower bounds on the activity_time of blocks, to skip writes.
 	activityTimes map[int64]int64
 	// savedTexts holds the rows that the transaction has already written.
 	savedTexts map[savedText]bool
 	// labels describes the values that a fieldScanner has found.
 	labels map[string]string
+	// blockCommands is reused for each block of a ranking.
+	blockCommands offsetLists
 	// locations caches the results of locateSource.
 	locations map[[16]byte]*geography.Location
 	// readProcessed returns the activities of sessions that earlier transactions have received.
@@ -75,7 +79,10 @@ func (x *Index) runTransaction(ctx context.Context, options *sql.TxOptions, acti
 		}
 		_ = t.tx.Rollback() // It fails only if the transaction has ended.
 	}
-	if errors.Is(t.err, ErrNotFound) || errors.Is(t.err, ErrAmbiguous) || errors.Is(t.err, ErrNoGeography) {
+	if x.reportDamage != nil && isDamage(t.err) {
+		x.reportDamage(t.err)
+	}
+	if errors.Is(t.err, ErrNoGeography) {
 		return t.err
 	}
 	if t.err != nil {

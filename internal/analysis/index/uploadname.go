@@ -35,12 +35,12 @@ func (h *legHistory) addStoredPath(change event.FileChange, unixNanoseconds int6
 // CorrectName returns file with the path at which a decoy has stored its content, unless that agrees
 // with its name. Neither a command's text nor the scp protocol says reliably where the data goes.
 func (s Summary) CorrectName(file upload.File) upload.File {
-	if s.legs == nil || file.Method != upload.MethodStdin && file.Method != upload.MethodSCP {
+	if s.Reports == nil || file.Method != upload.MethodStdin && file.Method != upload.MethodSCP {
 		return file
 	}
 	var best *storedPath
 	suffix := path.Join("/", strings.TrimPrefix(file.Name, "~/"))
-	for _, stored := range s.legs.StoredPaths {
+	for _, stored := range s.Reports.StoredPaths {
 		switch {
 		case stored.Size != file.Size || stored.SHA256 != "" && stored.SHA256 != file.SHA256:
 		case strings.HasSuffix(stored.Path, suffix):

@@ -34,20 +34,20 @@ func (c *visitChain) extendExpiry(session entry, returnTTL time.Duration) {
 
 // findVisit returns the sessions of the visit of the session that prefix names, by block.
 func (t *transaction) findVisit(prefix string) map[int64]*memberSet {
-	summary, err := t.findByPrefix(prefix)
-	if !t.checkError(err) {
-		return nil
+	matches := t.listByPrefix(prefix)
+	if len(matches) == 0 {
+		return nil // Another index has it.
 	}
 	type numberedEntry struct {
 		entry
 		number int64
 	}
-	state, _ := t.findSession(summary.ID)
+	state, _ := t.findSession(matches[0].ID)
 	machine, sessions := state.getMachine(), []numberedEntry{{entry: state.buildEntry(), number: state.number}}
 	if machine != 0 {
 		getAddressTerm := func(terms []term) term { return terms[len(terms)-1] }
 		filter := Filter{}.withTerm(getAddressTerm(listAddressTerms(termSource, state.Source.Addr()))).withTerm(getAddressTerm(listAddressTerms(termTarget, state.Target.Addr())))
-		t.visitBlocks(filter, func(_ *matcher, current blockRange, selected *memberSet) {
+		t.visitStripe(stripe{}, filter, func(_ *matcher, current blockRange, selected *memberSet) {
 			t.scanEntries(current.block, selected, func(offset uint16, session entry) {
 				if session.machine == machine && session.id != state.ID {
 					sessions = append(sessions, numberedEntry{entry: session, number: current.block*blockSize + int64(offset)})
@@ -76,6 +76,7 @@ func (t *transaction) findVisit(prefix string) map[int64]*memberSet {
 
 func matchVisit(f *Filter, value string) error {
 	_, _, err := parsePrefix(value)
+	f.sessionPrefixes = append(f.sessionPrefixes, value)
 	f.selectors = append(f.selectors, selector{isFixed: true, bind: func(t *transaction) memberFinder {
 		members := t.findVisit(value)
 		return func(block int64, _ *memberSet) (found memberSet) {
@@ -104,6 +105,7 @@ type visitMember struct {
 	isSelected bool
 }
 
+// rankVisits takes t.stripe as a share of the machines, since a visit spans blocks.
 func (t *transaction) rankVisits(filter Filter, limit int) Ranking {
 	counter := visitCounter{returnTTL: t.index.ReturnTTL, limit: limit, chains: map[uint64]visitChain{}}
 	ranking, m := Ranking{Values: []RankedValue{}}, newMatcher(t, filter)
@@ -123,12 +125,14 @@ func (t *transaction) rankVisits(filter Filter, limit int) Ranking {
 			counter.addSession(session)
 		}
 	}
-	t.visitBlocks(Filter{startID: filter.startID, endID: filter.endID}, func(_ *matcher, current blockRange, inRange *memberSet) {
+	t.visitStripe(stripe{}, Filter{startID: filter.startID, endID: filter.endID}, func(_ *matcher, current blockRange, inRange *memberSet) {
 		addPending(current.first)
 		selected := m.selectMembers(current)
-		ranking.SessionCount += selected.countMembers()
+		if t.stripe.containsKey(uint64(current.block)) {
+			ranking.SessionCount += selected.countMembers()
+		}
 		t.scanEntries(current.block, inRange, func(offset uint16, session entry) {
-			if session.machine != 0 {
+			if session.machine != 0 && t.stripe.containsKey(session.machine) {
 				pending = append(pending, visitMember{entry: session, isSelected: selected.hasOffset(offset)})
 			}
 		})

@@ -26,8 +26,8 @@ const (
 
 var allowedRoles = map[transport.Operation][]pki.Role{
 	transport.OperationAppend: {pki.RoleProxy, pki.RoleAgent, pki.RoleCapture},
-	transport.OperationScan:   {pki.RoleOperator, pki.RoleAnalyst},
-	transport.OperationStatus: {pki.RoleOperator, pki.RoleAnalyst, pki.RoleCapture},
+	transport.OperationScan:   {pki.RoleOperator, pki.RoleAnalyst, pki.RoleIndexer},
+	transport.OperationStatus: {pki.RoleOperator, pki.RoleAnalyst, pki.RoleIndexer, pki.RoleCapture},
 	transport.OperationRetire: {pki.RoleOperator},
 	transport.OperationAdopt:  {pki.RoleCapture},
 	transport.OperationAudit:  {pki.RoleCapture},
@@ -88,7 +88,7 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 	if err := n.checkRequest(request, role); err != nil {
 		return err
 	}
-	if role != pki.RoleOperator && role != pki.RoleAnalyst {
+	if role != pki.RoleOperator && role != pki.RoleAnalyst && role != pki.RoleIndexer {
 		n.auditor.observeRequest(request)
 	}
 	switch request.Operation {

@@ -77,6 +77,9 @@ func NewOffline(nodes []config.Capture) *Reader {
 	return r
 }
 
+// IsOffline reports whether r reads directories.
+func (r *Reader) IsOffline() bool { return r.isOffline }
+
 // repeatQuery returns query for the index of each node.
 func repeatQuery(nodes []config.Capture, query segment.Query) map[int]segment.Query {
 	queries := make(map[int]segment.Query)

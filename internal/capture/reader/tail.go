@@ -28,6 +28,11 @@ type encodedCursor struct {
 // Clone returns an independent copy.
 func (c Cursor) Clone() Cursor { return Cursor{processed: c.processed.Clone()} }
 
+// Union returns a new cursor with the batches of c and other.
+func (c Cursor) Union(other Cursor) Cursor {
+	return Cursor{processed: c.processed.Union(other.processed)}
+}
+
 // MarshalJSON implements json.Marshaler.
 func (c Cursor) MarshalJSON() ([]byte, error) {
 	return json.Marshal(encodedCursor{Version: cursorVersion, Processed: c.processed})

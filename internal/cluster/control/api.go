@@ -17,7 +17,7 @@ import (
 var (
 	// Poll renews the caller's membership and returns what is newer than its
 	// report. It waits up to PollInterval for a change.
-	Poll = rpc.Method[Report, Update]{Path: "/v1/poll", Roles: []pki.Role{pki.RoleSwitch, pki.RoleProxy, pki.RoleCapture, pki.RoleAgent}}
+	Poll = rpc.Method[Report, Update]{Path: "/v1/poll", Roles: []pki.Role{pki.RoleSwitch, pki.RoleProxy, pki.RoleCapture, pki.RoleAgent, pki.RoleIndexer}}
 	// RestoreSettings returns the caller's settings to controllers that have lost them.
 	RestoreSettings = rpc.Method[SignedSettings, struct{}]{Path: "/v1/restore", Roles: Poll.Roles}
 	// ApplyChange validates a change, stores it and returns its version.

@@ -62,13 +62,24 @@ func (m Method[Request, Response]) Handle(mux *http.ServeMux, handler func(ctx c
 			http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
 		default:
 			// A failed write means that the client has left.
-			_ = json.NewEncoder(writer).Encode(response)
+			_ = encodeResponse(writer, response)
 		}
 	})
 }
 
 // RawRequest is a request that is sent as it is, since JSON would cost too much for bulk data.
 type RawRequest []byte
+
+// RawResponse is a response that is sent as it is, and whose size has no limit.
+type RawResponse []byte
+
+func encodeResponse(writer io.Writer, response any) error {
+	if raw, isRaw := response.(RawResponse); isRaw {
+		_, err := writer.Write(raw)
+		return err
+	}
+	return json.NewEncoder(writer).Encode(response)
+}
 
 func encodeRequest(request any) ([]byte, error) {
 	if raw, isRaw := request.(RawRequest); isRaw {
@@ -125,7 +136,12 @@ func (m Method[Request, Response]) Call(ctx context.Context, client *Client, add
 		return response, unavailableError{err}
 	}
 	defer httpResponse.Body.Close()
-	if body, err = io.ReadAll(io.LimitReader(httpResponse.Body, maxBodySize)); err != nil {
+	raw, isRaw := any(&response).(*RawResponse)
+	var source io.Reader = httpResponse.Body
+	if !isRaw {
+		source = io.LimitReader(source, maxBodySize)
+	}
+	if body, err = io.ReadAll(source); err != nil {
 		return response, unavailableError{err}
 	}
 	if err := checkVersion(httpResponse.Header); err != nil && client.scheme == "https" {
@@ -133,7 +149,11 @@ func (m Method[Request, Response]) Call(ctx context.Context, client *Client, add
 	}
 	switch httpResponse.StatusCode {
 	case http.StatusOK:
-		err = json.Unmarshal(body, &response)
+		if isRaw {
+			*raw = body
+		} else {
+			err = json.Unmarshal(body, &response)
+		}
 	case http.StatusServiceUnavailable:
 		err = unavailableError{errors.New(strings.TrimSpace(string(body)))}
 	default:
