@@ -14,6 +14,7 @@ import (
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/decoy/personacheck"
+	"decoysplice/internal/protocol/generic"
 	"decoysplice/internal/protocol/verify"
 )
 
@@ -24,11 +25,14 @@ func newConfigCommand() *cobra.Command {
 }
 
 func newConfigCheckCommand() *cobra.Command {
-	command := &cobra.Command{Use: "check", Short: "Validate the deployment file and the files that it names", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "check", Short: "Validate the deployment file and the files that it names, and print its capacity", Args: cobra.NoArgs}
 	flags := addDeploymentFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		deployment, err := flags.loadDeployment()
 		if err != nil {
+			return err
+		}
+		if err := printCapacities(command, deployment); err != nil {
 			return err
 		}
 		missing, certificateErr := checkCertificates(deployment)
@@ -43,6 +47,26 @@ func newConfigCheckCommand() *cobra.Command {
 		return err
 	}
 	return command
+}
+
+// printCapacities also warns of each service that lacks a tier.
+func printCapacities(command *cobra.Command, deployment *config.Deployment) error {
+	rows := [][]any{{"PERSONA", "PROTOCOL", "ADDRESSES", "CHEAP DECOYS", "CHEAP SESSIONS", "FULL MACHINES", "SLOTS"}}
+	var warnings []string
+	for _, c := range deployment.ListCapacities() {
+		rows = append(rows, []any{c.Persona, c.Protocol, c.AddressCount, c.Cheap.DecoyCount, c.Cheap.SessionCount, c.Full.DecoyCount, c.Full.SessionCount})
+		switch {
+		case c.Protocol == generic.RawName:
+		case c.Cheap.DecoyCount == 0:
+			warnings = append(warnings, fmt.Sprintf("Warning: persona %q has no cheap decoy for %s, so no such session can start.\n", c.Persona, c.Protocol))
+		case c.Full.DecoyCount == 0:
+			warnings = append(warnings, fmt.Sprintf("Warning: persona %q has no full machine for %s, so no such session can be handed off.\n", c.Persona, c.Protocol))
+		}
+	}
+	err := printTables(command.OutOrStdout(), rows)
+	fmt.Fprintf(command.OutOrStdout(), "\nThe protocols of a decoy share its sessions. The proxies take %d connections in all.\n", len(deployment.Proxies)*deployment.Sessions.ConnectionLimit)
+	command.PrintErr(strings.Join(warnings, ""))
+	return err
 }
 
 func checkReferencedFiles(deployment *config.Deployment) error {

@@ -84,6 +84,7 @@ var keyChanges = []keyChange{
 	{"agents.socket", "other.sock", needsRestart},
 	{"agents.hosts.decoys.session_limit", "100", applied}, // the default
 	{"agents.hosts.+", spareHost + "port: 1, image: absent.tar, directory: cache, real: true, inject_file: a, journal_directory: b}", applied},
+	{"agents.hosts.decoys.count", "1", needsRestart}, // It renames the decoy.
 	{"agents.hosts.port", "2", needsRestart},
 	{"agents.hosts.vm", "{qemu: {cpus: 1, memory_mib: 512}, whole: true, lifetime: 1h, drain_timeout: 1m, start_timeout: 1m}", applied},
 	{"agents.hosts.vm", "{libvirt: {uri: 'test+unix:///default?socket=absent.sock', domain: a, snapshot: b}}", applied},

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 
 	"go.yaml.in/yaml/v4"
 )
@@ -125,6 +126,23 @@ func (p Position) findChild(element any) Position {
 		}
 	}
 	return p
+}
+
+// RepeatItems makes At treat item i of the sequence at p as counts[i] items. It changes all positions
+// of the document. It does nothing unless the sequence has len(counts) items, and so can be called again.
+func (p Position) RepeatItems(counts []int) {
+	sequence := p.node
+	if sequence != nil && sequence.Kind == yaml.AliasNode {
+		sequence = sequence.Alias
+	}
+	if sequence == nil || sequence.Kind != yaml.SequenceNode || len(sequence.Content) != len(counts) {
+		return
+	}
+	var items []*yaml.Node
+	for index, item := range sequence.Content {
+		items = append(items, slices.Repeat([]*yaml.Node{item}, counts[index])...)
+	}
+	sequence.Content = items
 }
 
 // IsUnquoted reports whether the file has the value, and without quotes.

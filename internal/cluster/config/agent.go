@@ -35,6 +35,8 @@ type Agent struct {
 // to its agent. It runs "decoysplice decoy" unless it is External.
 type DecoyHost struct {
 	Name string `yaml:"name"`
+	// Count is as in Node.
+	Count int `yaml:"count,omitempty"`
 	// Interface is the agent's end of the link, and Address is the host's
 	// IPv4 address on it.
 	Interface string     `yaml:"interface"`
@@ -67,6 +69,8 @@ type Decoy struct {
 	Name    string        `yaml:"name"`
 	Tier    protocol.Tier `yaml:"tier"`
 	Persona string        `yaml:"persona"`
+	// Count is as in Node.
+	Count int `yaml:"count,omitempty"`
 	// Protocols lists what the decoy serves. Empty means all that its host can.
 	Protocols []string `yaml:"protocols,omitempty"`
 	// SessionLimit is the limit on concurrent sessions, replays included.

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"decoysplice/internal/base/yamlfile"
@@ -113,6 +114,12 @@ func resolveDeployment(deployment *Deployment, path string, v validator) (*Deplo
 	var mistakes []error
 	v.baseDirectory, v.deployment, v.mistakes = filepath.Dir(absolutePath), deployment, &mistakes
 	deployment.validate(v)
+	isReported := map[string]bool{}
+	mistakes = slices.DeleteFunc(mistakes, func(mistake error) bool { // The copies of an entry repeat its mistakes.
+		isRepeated := isReported[mistake.Error()]
+		isReported[mistake.Error()] = true
+		return isRepeated
+	})
 	if err := errors.Join(mistakes...); err != nil {
 		return nil, err
 	}
@@ -138,6 +145,9 @@ func (d *Deployment) validate(v validator) {
 		}
 		v.resolvePaths(&path)
 		d.Personas[name] = path
+	}
+	if !d.expandCounts(v) {
+		return
 	}
 	d.validateProtocols(v.selectPath("protocols"))
 	d.validateServices(v.selectPath("services"))

@@ -29,6 +29,8 @@ var (
 type Node struct {
 	// Name is unique in the deployment and names the node's certificate.
 	Name string `yaml:"name"`
+	// Count is 0 once expandCounts has replaced the entry with that many.
+	Count int `yaml:"count,omitempty" json:"-"`
 	// Machine identifies the failure domain. It defaults to the IP address.
 	Machine string `yaml:"machine,omitempty"`
 	// Cell names the group of proxies, capture nodes and agents that serves a session.
