@@ -167,6 +167,9 @@ func (l *lane) submitBatches(now time.Time) time.Time {
 			return deadline
 		}
 		l.tracker.Submit(ready, len(ready.data), now)
+		if handle := l.writer.flushHandler.Load(); handle != nil && l.id == record.Interactive {
+			(*handle)()
+		}
 	}
 	return time.Time{}
 }

@@ -59,6 +59,7 @@ type Writer struct {
 	goroutines sync.WaitGroup
 
 	outputLimiter outputLimiter
+	flushHandler  atomic.Pointer[func()]
 
 	backlogBytes, durableBytes, sentBytes, batchCount atomic.Int64
 	interactiveCount, squaredLatencySum               atomic.Int64

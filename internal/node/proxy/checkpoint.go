@@ -295,7 +295,7 @@ func (r *relay) takeRecyclableLocked(next *pendingCommit) {
 		if isRetained[unsafe.SliceData(input.Data)] {
 			return false
 		}
-		next.recyclable, next.needsStep = append(next.recyclable, input), true
+		next.recyclable = append(next.recyclable, input)
 		return true
 	})
 }

@@ -97,10 +97,10 @@ type pendingCommit struct {
 	sequence uint64
 	point    releasePoint
 	legs     []committedLeg
-	// needsStep is set if the confirmation has effects under the relay's mutex.
-	needsStep, releasesMark bool
-	recyclable              []protocol.Message
-	confirmed               chan<- error
+	// These have effects under the relay's mutex.
+	releasesInputs, releasesMark bool
+	recyclable                   []protocol.Message
+	confirmed                    chan<- error
 }
 
 // committedLeg is a leg's position in a commit.
@@ -266,7 +266,6 @@ func (r *relay) beginCommitLocked(next *pendingCommit) {
 	r.takeRecyclableLocked(next)
 	r.joinTransferLocked(next)
 	next.releasesMark = r.visit.isMarkWithheld
-	next.needsStep = next.needsStep || next.releasesMark
 	r.socket.log.StartFlush()
 	if next.requiredSequence == 0 && r.isStoredLocked(next.requiredVersion) {
 		r.submitCommitLocked(next)
@@ -307,13 +306,29 @@ func (r *relay) waitForRequirements(next *pendingCommit) error {
 func (r *relay) submitCommitLocked(next *pendingCommit) {
 	k := &r.commits
 	if k.session != nil && (next.buffers != nil || k.hasCheckpoint) {
-		k.number, k.hasCheckpoint = k.session.Commit(next.Commit), next.buffers != nil
+		k.number, k.hasCheckpoint = k.session.QueueCommit(next.Commit), next.buffers != nil
+		if !r.canFollowFlush(next) {
+			r.server.standbys.SendCommits()
+		}
 	}
 	next.releaseBuffers()
 	if session := k.getLatestSession(); session != nil && !session.IsConfirmed(k.number) {
 		session.Notify(k.number, func() { r.handleConfirmed(next) })
 	} else {
 		r.handleConfirmed(next)
+	}
+}
+
+// canFollowFlush reports whether queued can wait for the log's next batch, with the commits of other
+// sessions. Its output waits for that batch too, or it belongs to an upload, which is pipelined.
+func (r *relay) canFollowFlush(queued *pendingCommit) bool {
+	switch {
+	case queued.releasesInputs || queued.releasesMark || queued.confirmed != nil:
+		return false
+	case queued.requiredSequence > 0:
+		return r.server.capture.IsFlushDue()
+	default:
+		return r.socket.log.IsFlushDue()
 	}
 }
 
@@ -334,7 +349,7 @@ func (r *relay) handleConfirmed(confirmed *pendingCommit) {
 	if confirmed.confirmed != nil {
 		confirmed.confirmed <- nil
 	}
-	if !confirmed.needsStep {
+	if !confirmed.releasesInputs && !confirmed.releasesMark && len(confirmed.recyclable) == 0 {
 		if k.isInFlight.Store(false); r.socket.queue.isCommitDue.Load() {
 			r.server.workers.Go(k.commitIfDue)
 		}

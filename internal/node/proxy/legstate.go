@@ -114,7 +114,7 @@ func (r *relay) listCommittedLegsLocked(next *pendingCommit) {
 		l.discardReadInputs()
 		if l.isCommitted = r.isResumableLocked(l); l.isCommitted || len(l.withheld) > 0 {
 			next.legs = append(next.legs, committedLeg{leg: l, lease: l.lease, inputCount: l.inputCount, outputCount: l.outputCount})
-			next.needsStep = next.needsStep || len(l.withheld) > 0
+			next.releasesInputs = next.releasesInputs || len(l.withheld) > 0
 		}
 	}
 }

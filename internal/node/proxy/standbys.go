@@ -55,6 +55,7 @@ func (s *server) startMoves(ctx context.Context, credentials *pki.Credentials, m
 		},
 		DialArbiter: func(ctx context.Context, name string) (net.Conn, error) { return s.dialArbiter(ctx, captureTLS, name) },
 	})
+	s.capture.SetFlushHandler(s.standbys.SendCommits)
 	s.moves.adoptions = m.NewCounterSet("sessions_adopted_total", "Sessions that came from another proxy.", "cause", string(standby.CauseDrain), string(standby.CauseTakeover))
 	m.AddGauge("sessions_checkpointed", "Sessions that a standby could continue now.", func() float64 { return float64(s.standbys.CountProtected()) })
 	commitTunnel.Handle(mux, func(conn net.Conn) {

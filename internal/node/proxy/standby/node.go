@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,9 +33,9 @@ type Node struct {
 	links    map[Peer]*peerLink
 	// callbacks run at the next unlockAndNotify.
 	callbacks []func()
-	// isCommitting is set in Session.Commit, whose caller sends the batch of dueOutbound itself.
+	// isCommitting is set in Session.QueueCommit, which leaves its batch in dueOutbounds for SendCommits.
 	isCommitting bool
-	dueOutbound  *outbound
+	dueOutbounds []*outbound
 }
 
 // NewNode returns a node without peers, which runs until ctx ends.
@@ -44,6 +45,7 @@ func NewNode(ctx context.Context, options Options) *Node {
 	n.sender = commit.NewSender(rand.Uint64(), func(name string, request commit.Message) { n.arbiters.Ask(name, request, n.handleReply) })
 	go func() {
 		for ticks := time.Tick(commit.TickInterval); ctx.Err() == nil; <-ticks {
+			n.SendCommits()
 			n.mutex.Lock()
 			n.sender.Tick()
 			n.maintainLinksLocked()
@@ -88,27 +90,17 @@ func (n *Node) unlockAndNotify() {
 	}
 }
 
-// unlockAndSend ends a commit. It sends a small batch without waiting, which saves the wakeup of a goroutine.
-func (n *Node) unlockAndSend() {
-	o := n.dueOutbound
-	if n.isCommitting, n.dueOutbound = false, nil; o == nil {
-		n.mutex.Unlock()
-		return
-	}
-	if o.channel.GetBatchSize() > inlineBatchSize || !o.writeMutex.TryLock() {
-		n.mutex.Unlock()
-		o.wakeWriter()
-		return
-	}
-	defer o.writeMutex.Unlock()
-	isIdle := len(o.unsent) == 0
-	if isIdle {
-		o.takeBatchLocked()
+// SendCommits sends the queued commits, in one batch for each standby. It does not block or call back.
+func (n *Node) SendCommits() {
+	n.mutex.Lock()
+	for len(n.dueOutbounds) > 0 {
+		last := len(n.dueOutbounds) - 1
+		o := n.dueOutbounds[last]
+		n.dueOutbounds = slices.Delete(n.dueOutbounds, last, last+1)
+		o.unlockAndSend()
+		n.mutex.Lock()
 	}
 	n.mutex.Unlock()
-	if !isIdle || !o.trySendBatch() {
-		o.wakeWriter()
-	}
 }
 
 func (n *Node) startGrace() {

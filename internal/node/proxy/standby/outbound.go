@@ -17,7 +17,7 @@ const (
 	standbyCount = 3
 	// replacementDelay is how long a standby is unusable before the next peer takes its place.
 	replacementDelay = time.Second
-	// inlineBatchSize is the largest batch that the caller of Session.Commit sends.
+	// inlineBatchSize is the largest batch that the caller of Node.SendCommits sends.
 	inlineBatchSize = smallFrameSize
 	redialInterval  = 200 * time.Millisecond
 	dialTimeout     = 2 * time.Second
@@ -96,8 +96,26 @@ type outbound struct {
 
 func (o *outbound) Wake() {
 	if o.node.isCommitting {
-		o.node.dueOutbound = o
+		o.node.dueOutbounds = append(o.node.dueOutbounds, o)
 	} else {
+		o.wakeWriter()
+	}
+}
+
+// unlockAndSend releases the node's mutex. It sends a small batch itself, which saves the wakeup of a goroutine.
+func (o *outbound) unlockAndSend() {
+	if o.channel.GetBatchSize() > inlineBatchSize || !o.writeMutex.TryLock() {
+		o.node.mutex.Unlock()
+		o.wakeWriter()
+		return
+	}
+	defer o.writeMutex.Unlock()
+	isIdle := len(o.unsent) == 0
+	if isIdle {
+		o.takeBatchLocked()
+	}
+	o.node.mutex.Unlock()
+	if !isIdle || !o.trySendBatch() {
 		o.wakeWriter()
 	}
 }

@@ -43,9 +43,16 @@ func (s *Session) NeedsState() bool { return s.node.needsState.Load() || s.isTra
 
 // Commit copies the state and the log, and returns the commit's number, which starts at 1. It does not call back.
 func (s *Session) Commit(next Commit) uint64 {
+	defer s.node.SendCommits()
+	return s.QueueCommit(next)
+}
+
+// QueueCommit is Commit, except that the standby may get it only after Node.SendCommits or commit.TickInterval.
+func (s *Session) QueueCommit(next Commit) uint64 {
 	s.node.mutex.Lock()
-	defer s.node.unlockAndSend()
+	defer s.node.mutex.Unlock()
 	s.node.isCommitting = true
+	defer func() { s.node.isCommitting = false }()
 	return s.session.Commit(next)
 }
 
