@@ -46,6 +46,7 @@ type connection struct {
 	visit          visitState
 	ruleSession    rules.Session
 	probe          probeKind
+	returnPath     returnPathState
 	// arrivalTime is when this proxy accepted or adopted the connection.
 	arrivalTime time.Time
 	isProbing   atomic.Bool

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/dataplane/rawtcp"
@@ -18,12 +20,35 @@ const (
 	returnPathInterval = 500 * time.Millisecond
 	// Closed sockets are checked in one of closedCheckPeriod rounds, since the kernel searches its whole table for them.
 	closedCheckPeriod = 4
+	// So are idle ones in one of idleCheckPeriod rounds. They can lack only the answer to a FIN or a keepalive.
+	idleCheckPeriod = 16
 	// unansweredSegmentLimit is the number of consecutive retransmissions or window
 	// probes after which a flow's switch is checked.
 	unansweredSegmentLimit = 2
 	// carryTimeout bounds the wait for the switches in each round.
 	carryTimeout = time.Second
 )
+
+// returnPathState saves a system call for each idle connection in each round. Only maintainReturnPaths uses it.
+type returnPathState struct {
+	writtenOffset uint64
+	// idleCount counts the latest checks at writtenOffset that have found no unacknowledged output.
+	idleCount int
+}
+
+// needsCheck is false after two idle checks, since the first may have preceded the write up to writtenOffset.
+func (p *returnPathState) needsCheck(writtenOffset uint64) bool {
+	if writtenOffset != p.writtenOffset {
+		*p = returnPathState{writtenOffset: writtenOffset}
+	}
+	return p.idleCount < 2
+}
+
+func (p *returnPathState) addCheck(info *unix.TCPInfo) {
+	if p.idleCount++; info.Unacked > 0 || info.Notsent_bytes > 0 || info.Probes > 0 {
+		p.idleCount = 0
+	}
+}
 
 // maintainReturnPaths finds a switch for the flows whose output is not acknowledged,
 // until ctx ends. Their switch may be lost or have rebooted, and a client that only
@@ -34,7 +59,7 @@ func (s *server) maintainReturnPaths(ctx context.Context) {
 	for round := 0; sleep.For(ctx, returnPathInterval); round++ {
 		var claims []steer.Claim
 		counts := map[steer.Flow]uint8{}
-		for claim, count := range s.listStalledFlows(round%closedCheckPeriod == 0) {
+		for claim, count := range s.listStalledFlows(round) {
 			if counts[claim.Flow] = count; count != carriedCounts[claim.Flow] {
 				claims = append(claims, claim)
 			}
@@ -47,18 +72,22 @@ func (s *server) maintainReturnPaths(ctx context.Context) {
 }
 
 // listStalledFlows returns the number of unanswered segments of each flow that has reached the limit.
-func (s *server) listStalledFlows(includesClosed bool) map[steer.Claim]uint8 {
+func (s *server) listStalledFlows(round int) map[steer.Claim]uint8 {
 	counts := map[steer.Claim]uint8{}
 	for key := range s.connections.Range {
 		c := key.(*connection)
+		if _, offset := c.socket.queue.getRetainedSize(); !c.returnPath.needsCheck(offset) && round%idleCheckPeriod != 0 {
+			continue
+		}
 		info := c.getTCPInfo()
+		c.returnPath.addCheck(info)
 		if count := max(info.Retransmits, info.Probes); count >= unansweredSegmentLimit {
 			if epoch, isRunning := c.getOwnerEpoch(); isRunning {
 				counts[steer.Claim{Flow: c.getFlow(), Epoch: epoch, CreatesEntry: true}] = count
 			}
 		}
 	}
-	if !includesClosed {
+	if round%closedCheckPeriod != 0 {
 		return counts
 	}
 	closedClaims := maps.Collect(s.steering.closedClaims.Range)
