@@ -1,16 +1,16 @@
 package visit
 
 import (
+	"bytes"
 	"net"
 	"net/netip"
-	"reflect"
 	"slices"
 	"sync"
 	"time"
 
-	jsonv1 "github.com/go-json-experiment/json/v1"
 	"golang.org/x/time/rate"
 
+	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/protocol"
 )
@@ -74,7 +74,7 @@ type memberConn struct {
 	changed              sync.Cond
 	sequence             int
 	intent               intent
-	sentView             *view
+	sentView             []byte // encoded
 	keepsVisit, isClosed bool
 }
 
@@ -172,10 +172,10 @@ func (c *memberConn) Read() (protocol.Message, error) {
 			IsUnaccepted:   e.record.hasState() && e.record.Ballot == e.copiedBallot && e.promise.isAbove(e.copiedBallot),
 			RemainingBytes: c.directory.usage.getRemainingBytes(e), Recovery: c.directory.recovery,
 		}
-		if !reflect.DeepEqual(c.sentView, &current) {
-			c.sentView = &current
+		if message, err := encodeMessage(&current); err != nil || !bytes.Equal(message.Data, c.sentView) {
+			c.sentView = message.Data
 			c.directory.logRecordLocked(e)
-			return encodeMessage(current)
+			return message, err
 		}
 	}
 	return protocol.Message{}, net.ErrClosed
@@ -189,7 +189,7 @@ func (c *memberConn) Write(messages ...protocol.Message) error {
 	}
 	for _, message := range messages {
 		var next request
-		if err := jsonv1.Unmarshal(message.Data, &next); err != nil {
+		if err := snapshot.Decode(message.Data, &next); err != nil {
 			return err
 		}
 		c.applyRequestLocked(next)

@@ -44,6 +44,7 @@ type Member struct {
 	// owesRelease is set while a release of the token waits for the pending changes.
 	owesRelease                         bool
 	keepsVisit, needsAllOwners, hasLeft bool
+	isCarryScheduled                    bool
 }
 
 // Status is what a member knows about its visit.
@@ -274,6 +275,7 @@ func (m *Member) synchronizeLocked() {
 	for _, owner := range m.owners {
 		owner.startWriterLocked()
 	}
+	m.scheduleCarryLocked()
 	m.changed.Broadcast()
 	if status != m.status && !m.hasLeft {
 		go m.handleChange(m)

@@ -4,10 +4,9 @@ import (
 	"slices"
 	"time"
 
-	jsonv1 "github.com/go-json-experiment/json/v1"
-
 	"decoysplice/internal/base/backoff"
 	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/base/stack"
 	"decoysplice/internal/protocol"
 )
@@ -101,7 +100,7 @@ func (o *ownerLink) readViews(conn protocol.Conn) {
 		message, err := conn.Read()
 		var next view
 		if err == nil {
-			err = jsonv1.Unmarshal(message.Data, &next)
+			err = snapshot.Decode(message.Data, &next)
 		}
 		if err != nil {
 			return
@@ -114,6 +113,9 @@ func (o *ownerLink) setView(next view) {
 	m, isNewRound := o.member, o.view == nil || o.view.Recovery.RoundID != next.Recovery.RoundID
 	o.view, o.hasFailed, o.isLate, o.isSilent = &next, false, false, false
 	o.sentRequest.Record = mergeRecords(o.sentRequest.Record, next.Record)
+	if o.isAcknowledged() {
+		o.silenceTimer.Stop()
+	}
 	for _, other := range m.owners {
 		if isNewRound && other.view != nil && other.view.Recovery.RoundID != next.Recovery.RoundID {
 			other.refreshView()
@@ -146,10 +148,16 @@ func (o *ownerLink) buildRequest() request {
 	return next
 }
 
+func (o *ownerLink) lacksRecord() bool {
+	return o.conn != nil && o.member.record.Ballot.isAbove(o.sentRequest.Record.Ballot)
+}
+
+// hasUnsentChange leaves another member's record to scheduleCarryLocked.
 func (o *ownerLink) hasUnsentChange() bool {
-	next, sent := o.buildRequest(), &o.sentRequest
+	m, next, sent := o.member, o.buildRequest(), &o.sentRequest
+	carriesRecord := m.hasLeft || m.record.Ballot == m.proposal.ballot
 	return next.Sequence != sent.Sequence || next.KeepsVisit != sent.KeepsVisit || next.Promise != sent.Promise || len(o.freedBlobs) > 0 ||
-		next.Record.Ballot.isAbove(sent.Record.Ballot) || !slices.Equal(next.Record.Attempts, sent.Record.Attempts)
+		carriesRecord && next.Record.Ballot.isAbove(sent.Record.Ballot) || !slices.Equal(next.Record.Attempts, sent.Record.Attempts)
 }
 
 func (o *ownerLink) startWriterLocked() {
@@ -157,6 +165,26 @@ func (o *ownerLink) startWriterLocked() {
 		o.hasWriter = true
 		go o.writeRequests()
 	}
+}
+
+// scheduleCarryLocked sends another member's record to the owners that still lack it after
+// lateTimeout. Its proposer normally reaches them first, and each request would cost a view.
+func (m *Member) scheduleCarryLocked() {
+	needsCarry := func(o *ownerLink) bool { return o.lacksRecord() && !o.hasWriter && o.buildRequest().Record.hasState() }
+	if m.isCarryScheduled || !slices.ContainsFunc(m.owners, needsCarry) {
+		return
+	}
+	m.isCarryScheduled = true
+	time.AfterFunc(lateTimeout, func() {
+		m.update(func() {
+			m.isCarryScheduled = false
+			for _, owner := range m.owners {
+				if needsCarry(owner) {
+					owner.sequence++
+				}
+			}
+		})
+	})
 }
 
 func (o *ownerLink) writeRequests() {
@@ -171,7 +199,7 @@ func (o *ownerLink) writeRequests() {
 		o.requestTime = time.Now()
 		o.silenceTimer.Reset(lateTimeout)
 		m.mutex.Unlock()
-		message, err := encodeMessage(next)
+		message, err := encodeMessage(&next)
 		if err == nil {
 			_ = conn.Write(message) // readViews reports a failure
 		}

@@ -1,12 +1,12 @@
 package visit
 
 import (
-	"encoding/json"
 	"os"
 	"testing"
 
 	"go.etcd.io/bbolt"
 
+	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/base/testenv"
 )
 
@@ -14,12 +14,12 @@ import (
 func sendRequest(t *testing.T, d *Directory, next request) (answer view) {
 	conn := d.Join(newBinding(0))
 	defer conn.Close()
-	message, err := encodeMessage(next)
+	message, err := encodeMessage(&next)
 	testenv.RequireNoError(t, err)
 	testenv.RequireNoError(t, conn.Write(message))
 	message, err = conn.Read()
 	testenv.RequireNoError(t, err)
-	testenv.RequireNoError(t, json.Unmarshal(message.Data, &answer))
+	testenv.RequireNoError(t, snapshot.Decode(message.Data, &answer))
 	return answer
 }
 

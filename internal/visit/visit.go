@@ -24,11 +24,11 @@ package visit
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"net/netip"
 	"slices"
 
+	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/protocol"
 )
 
@@ -201,43 +201,45 @@ const (
 
 // request is the state of a member. Each one replaces the previous one.
 type request struct {
-	Sequence int `json:"sequence"`
+	Sequence int
 	// ReleaseSequence is that of the latest intentNone, which may not have been sent.
-	ReleaseSequence int    `json:"release_sequence,omitempty"`
-	Intent          intent `json:"intent"`
-	Epoch           uint32 `json:"epoch,omitempty"`
+	ReleaseSequence int
+	Intent          intent
+	Epoch           uint32
 	// KeepsVisit suspends the expiry of the visit.
-	KeepsVisit bool `json:"keeps_visit,omitempty"`
+	KeepsVisit bool
 	// Promise asks the owner to accept no lower ballot.
-	Promise ballot `json:"promise,omitzero"`
-	Record  Record `json:"record,omitzero"`
-	Guess   *guess `json:"guess,omitempty"`
+	Promise ballot
+	Record  Record
+	Guess   *guess
 	// FreedBlobs has the ids of blobs to which no later state can refer.
-	FreedBlobs []uint64 `json:"freed_blobs,omitempty"`
+	FreedBlobs []uint64
 }
 
 // view is an owner's state after the member's request with Sequence.
 type view struct {
-	Sequence int    `json:"sequence,omitempty"`
-	Promise  ballot `json:"promise,omitzero"`
-	Record   Record `json:"record,omitzero"`
-	HasToken bool   `json:"token,omitempty"`
+	Sequence int
+	Promise  ballot
+	Record   Record
+	HasToken bool
 	// IsContended tells the holder that another member asks for the token.
-	IsContended bool `json:"contended,omitempty"`
+	IsContended bool
 	// IsLocked is set while another member holds the token, or may yet publish its writes.
-	IsLocked bool `json:"locked,omitempty"`
+	IsLocked bool
 	// IsWriterConnected is set while the visit's only writer is a member.
-	IsWriterConnected bool `json:"writer_connected,omitempty"`
+	IsWriterConnected bool
 	// IsAlone tells the holder of a split visit's token that no other session is a member.
-	IsAlone bool `json:"alone,omitempty"`
+	IsAlone bool
 	// IsUnaccepted is set if the owner may have got Record after a higher promise, by a repair.
-	IsUnaccepted bool `json:"unaccepted,omitempty"`
+	IsUnaccepted bool
 	// RemainingBytes is the size of the further deltas that the owner has space for.
-	RemainingBytes int64    `json:"remaining_bytes,omitempty"`
-	Recovery       recovery `json:"recovery,omitzero"`
+	RemainingBytes int64
+	Recovery       recovery
 }
 
-func encodeMessage(value any) (protocol.Message, error) {
-	data, err := json.Marshal(value)
+// encodeMessage has no schema, since all nodes of a link version have the same types.
+func encodeMessage[T request | view](value *T) (protocol.Message, error) {
+	const usualSize = 768
+	data, err := snapshot.Codec{}.Append(make([]byte, 0, usualSize), value)
 	return protocol.Message{Data: data}, err
 }
