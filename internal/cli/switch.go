@@ -13,6 +13,7 @@ import (
 
 func newSwitchCommand() *cobra.Command {
 	return newRoleCommand(pki.RoleSwitch, "Run a switch: steer attackers' flows to proxies", func(command *cobra.Command, process roleProcess) error {
+		relaxTimers()
 		node, err := config.Find(process.deployment.Switches, process.node.Name)
 		if err != nil {
 			return err

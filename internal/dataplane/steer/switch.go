@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"math"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/base/netio"
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/cluster/arbiter"
 	"decoysplice/internal/cluster/config"
@@ -80,11 +82,12 @@ type installation struct {
 // cluster state, and mux may have further calls. Traffic continues on the last rules afterwards.
 func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credentials, getState func() control.State, metrics *monitor.Monitor, mux *http.ServeMux) error {
 	// Listening first keeps a second process from touching the kernel state.
-	listener, err := tls.Listen("tcp", node.Address.String(), credentials.ServerConfig(slices.Concat(GetFlows.Roles, ClaimFlows.Roles)...))
+	listener, err := net.Listen("tcp", node.Address.String())
 	if err != nil {
 		return fmt.Errorf("listen for calls: %w", err)
 	}
 	defer listener.Close()
+	listener = tls.NewListener(netio.WrapListener(listener), credentials.ServerConfig(slices.Concat(GetFlows.Roles, ClaimFlows.Roles)...))
 	tunnel, err := openTunnel(node.Address.Addr(), getState().Deployment.Steering)
 	if err != nil {
 		return err
