@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"decoysplice/internal/base/memo"
 	"decoysplice/internal/base/yamlfile"
 	"decoysplice/internal/protocol"
 )
@@ -145,7 +146,7 @@ func (c *Catalog) addRules(file sourceFile) error {
 		if compiled.isUnconditional() {
 			rules.unconditional = append(rules.unconditional, compiled)
 		} else {
-			rules.conditional = append(rules.conditional, compiled)
+			rules.conditional, rules.selections = append(rules.conditional, compiled), &memo.Table[ruleSet]{}
 		}
 		c.rules[file.Protocol] = rules
 	}

@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"decoysplice/internal/base/memo"
 )
 
 // rule is a compiled ruleDeclaration.
@@ -58,6 +60,8 @@ func containsKeyword(text, keyword string) bool {
 // protocolRules holds the rules of one protocol.
 type protocolRules struct {
 	unconditional, conditional ruleSet
+	// selections has the rules of a command in a session without assignments. It is nil without conditional rules.
+	selections *memo.Table[ruleSet]
 }
 
 // ruleSet holds the rules that apply to a command.
@@ -73,12 +77,25 @@ func (v *Verifier) selectRules(command string) ruleSet {
 		// The suffix keeps a pattern that is anchored at the end from matching.
 		command = command[:maxLineSize] + "\n;\n"
 	}
+	selectConditional := func(command string) ruleSet {
+		return slices.Clip(v.appendMatchingRules(selected, v.rules.conditional, command))
+	}
+	if len(v.assignments) == 0 && v.rules.selections != nil {
+		selected = v.rules.selections.Get(command, selectConditional)
+	} else {
+		selected = selectConditional(command)
+	}
+	return v.appendMatchingRules(selected, v.carriers, command)
+}
+
+func (v *Verifier) appendMatchingRules(selected, candidates ruleSet, command string) ruleSet {
+	if len(candidates) == 0 {
+		return selected
+	}
 	lowercaseCommand := strings.ToLower(command)
-	for _, candidates := range [...]ruleSet{v.rules.conditional, v.carriers} {
-		for _, candidate := range candidates {
-			if candidate.matchesCommand(v.omitExceptedVariables(candidate, command), lowercaseCommand) {
-				selected = append(selected, candidate)
-			}
+	for _, candidate := range candidates {
+		if candidate.matchesCommand(v.omitExceptedVariables(candidate, command), lowercaseCommand) {
+			selected = append(selected, candidate)
 		}
 	}
 	return selected

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"decoysplice/internal/base/memo"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 )
@@ -20,15 +21,19 @@ func IsReadOnly(input protocol.Message) bool {
 	if input.Kind == shell.KindSFTP {
 		return shell.IsSFTPReadOnly(input.Data)
 	}
-	return !input.Has(protocol.Submit) || input.Kind == shell.KindSubsystem || isReadOnlyLine(input.Command)
+	return !input.Has(protocol.Submit) || input.Kind == shell.KindSubsystem || readOnlyLines.Get(input.Command, isReadOnlyLine)
 }
+
+var readOnlyLines, independentScripts, deterministicLines memo.Table[bool]
 
 // processObserver matches what shows other processes, takes a process id or a random value, or waits.
 var processObserver = regexp.MustCompile(`\b(ps|pgrep|pidof|netstat|ss|sleep|wait|(ba)?sh|scp|uuid|RANDOM|\w*PID)\b|\$\{?[$!]|/proc\b/?([^a-z/]|$|self|loadavg|stat)`)
 
 // IsIndependent reports whether input starts a read-only command whose output is the same beside other such commands.
 func IsIndependent(input protocol.Message) bool {
-	return input.Kind == shell.KindExec && isReadOnlyScript(input.Command) && !processObserver.MatchString(input.Command)
+	return input.Kind == shell.KindExec && independentScripts.Get(input.Command, func(script string) bool {
+		return isReadOnlyScript(script) && !processObserver.MatchString(script)
+	})
 }
 
 func isReadOnlyScript(script string) bool {

@@ -39,7 +39,7 @@ func IsDeterministic(input protocol.Message) bool {
 	case input.Kind == shell.KindSFTP:
 		return !hookPath.MatchString(input.Command) && !strings.HasPrefix(input.Command, "sftp symlink")
 	case input.Has(protocol.Submit):
-		return isDeterministicLine(input.Command)
+		return deterministicLines.Get(input.Command, isDeterministicLine)
 	case input.Has(protocol.Interactive): // interrupts, completion and history
 		return !bytes.ContainsFunc(input.Data, func(key rune) bool { return key < ' ' && key != '\b' })
 	default:
