@@ -11,6 +11,12 @@ import (
 )
 
 func TestEncodedEntriesCopyASpilledTranscript(t *testing.T) {
+	for _, partSize := range []int64{minPooledSize, 100 << 10} {
+		checkCopy(t, partSize)
+	}
+}
+
+func checkCopy(t *testing.T, partSize int64) {
 	original, copied := New(t.TempDir(), 1<<30), New(t.TempDir(), 1<<30)
 	defer original.Close()
 	defer copied.Close()
@@ -19,7 +25,7 @@ func TestEncodedEntriesCopyASpilledTranscript(t *testing.T) {
 		testenv.RequireNoError(t, original.Append(Entry{Direction: protocol.Direction(index % 2), Time: time.Duration(index), Message: message}))
 	}
 	for copied.Size() < original.Size() {
-		encoded, _, err := original.EncodeEntries(nil, copied.Size(), copied.Size()+100<<10)
+		encoded, _, err := original.EncodeEntries(nil, copied.Size(), copied.Size()+partSize)
 		testenv.RequireNoError(t, err)
 		if New(t.TempDir(), 1<<30).AppendEncoded(encoded[:headerSize+1]) == nil {
 			t.Fatal("a truncated entry was accepted")

@@ -59,6 +59,7 @@ type Transcript struct {
 	// costs no copy.
 	tail     []tailEntry
 	tailSize int
+	copies   []pooledCopy
 	// lastRead starts at lastReadOffset in the file. A follower that waits reads it repeatedly.
 	lastRead       *tailEntry
 	lastReadOffset int64
