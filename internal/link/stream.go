@@ -100,7 +100,7 @@ func (s *stream) queueEncoded(frameType FrameType, appendPayload func([]byte) []
 func (s *stream) flush() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	s.writeCorked(math.MaxInt)
+	s.writeQueued(math.MaxInt)
 	s.writeError = cmp.Or(s.writeError, netio.Uncork(s.conn))
 	return s.writeError
 }
@@ -111,12 +111,12 @@ func (s *stream) tryFlush() bool {
 		return false
 	}
 	defer s.writeMutex.Unlock()
-	return netio.TryCork(s.conn, netio.CorkCapacity) && s.writeCorked(netio.CorkCapacity) && s.writeError == nil && netio.TryUncork(s.conn)
+	return netio.TryCork(s.conn, netio.CorkCapacity) && s.writeQueued(netio.CorkCapacity) && s.writeError == nil && netio.TryUncork(s.conn)
 }
 
-// writeCorked moves the queued frames to the corked connection, unless they
-// exceed sizeLimit. The caller holds writeMutex.
-func (s *stream) writeCorked(sizeLimit int) bool {
+// writeQueued writes the queued frames, unless they exceed sizeLimit. The caller
+// holds writeMutex, and must uncork the connection.
+func (s *stream) writeQueued(sizeLimit int) bool {
 	s.queueMutex.Lock()
 	buffer := s.queued
 	if buffer != nil && len(*buffer) > sizeLimit {
@@ -127,7 +127,9 @@ func (s *stream) writeCorked(sizeLimit int) bool {
 	s.queueMutex.Unlock()
 	if buffer != nil {
 		if s.writeError == nil {
-			netio.Cork(s.conn)
+			if _, isCleartext := s.conn.(*netio.Conn); !isCleartext {
+				netio.Cork(s.conn) // It joins TLS records, and would otherwise only add a copy.
+			}
 			_, s.writeError = s.conn.Write(*buffer)
 		}
 		*buffer = (*buffer)[:0]
