@@ -59,7 +59,7 @@ func (m *Member) Append(version uint64, delta protocol.Delta) {
 		m.keepsVisit = true
 		if !q.isRunning {
 			q.isRunning = true
-			go m.runAppends()
+			m.client.StartTask(m.runAppends)
 		}
 	})
 }

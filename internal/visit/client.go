@@ -28,6 +28,9 @@ type Client struct {
 	// GetMachine returns equal values for nodes that fail together. It may be replaced before the first Join.
 	GetMachine func(ownerName string) string
 
+	// StartTask runs task concurrently. It may be replaced before the first Join, by a pool whose stacks have grown.
+	StartTask func(task func())
+
 	repairDue  signal
 	isRepairer atomic.Bool
 	dial       DialFunc
@@ -79,6 +82,7 @@ func compareCandidates(a, b candidate) int {
 func NewClient(dial DialFunc) *Client {
 	c := &Client{IsInInventory: func(string) bool { return true }, dial: dial, getTime: time.Now, appliedChanges: map[int64]bool{}}
 	c.GetMachine, c.repairDue = func(ownerName string) string { return ownerName }, make(signal, 1)
+	c.StartTask = func(task func()) { go task() }
 	c.inventories.Store(&[]*inventory{{}})
 	return c
 }

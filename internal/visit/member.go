@@ -278,7 +278,7 @@ func (m *Member) synchronizeLocked() {
 	m.scheduleCarryLocked()
 	m.changed.Broadcast()
 	if status != m.status && !m.hasLeft {
-		go m.handleChange(m)
+		m.client.StartTask(func() { m.handleChange(m) })
 	}
 	m.status = status
 }

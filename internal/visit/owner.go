@@ -39,7 +39,7 @@ type ownerLink struct {
 func startOwnerLinkLocked(m *Member, agent candidate) *ownerLink {
 	o := &ownerLink{candidate: agent, member: m, requestTime: time.Now()}
 	o.silenceTimer = time.AfterFunc(lateTimeout, func() { m.update(o.handleSilenceLocked) })
-	go o.maintainMembership()
+	m.client.StartTask(o.maintainMembership)
 	return o
 }
 
@@ -163,7 +163,7 @@ func (o *ownerLink) hasUnsentChange() bool {
 func (o *ownerLink) startWriterLocked() {
 	if !o.hasWriter && o.conn != nil && (o.hasUnsentChange() || o.member.ctx.Err() != nil) {
 		o.hasWriter = true
-		go o.writeRequests()
+		o.member.client.StartTask(o.writeRequests)
 	}
 }
 
@@ -188,7 +188,6 @@ func (m *Member) scheduleCarryLocked() {
 }
 
 func (o *ownerLink) writeRequests() {
-	stack.Grow()
 	m := o.member
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

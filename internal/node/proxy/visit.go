@@ -64,6 +64,7 @@ type visitState struct {
 
 func (s *server) startVisits(ctx context.Context, credentials *pki.Credentials) {
 	s.visits, s.visitWarnings.Interval = visit.NewClient(s.dialVisitOwner), 10*time.Second
+	s.visits.StartTask = s.workers.Go
 	s.visits.IsInInventory = func(name string) bool {
 		_, found := s.settings.Load().nodes[name]
 		return found
