@@ -56,10 +56,10 @@ func buildEnvironment(p *kernel.Process, mode string, client []string) []text.Te
 func newInterpreter(p *kernel.Process, environment []text.Text) *interpreter {
 	uid := variable{value: text.New(strconv.Itoa(p.Account.UID))}
 	s := &interpreter{Process: p, name: p.Arguments[0].Data, shellPID: p.PID}
-	s.shellState = shellState{
-		random: randomSequence{seed: p.PID}, logicalPath: p.Directory.GetPath(),
-		variables: map[string]variable{"HOSTNAME": {value: text.New(p.Binding.Hostname)}, "TERM": {value: text.New("dumb")}, "UID": uid, "EUID": uid},
-	}
+	const ownVariableCount = 8
+	s.shellState = shellState{random: randomSequence{seed: p.PID}, logicalPath: p.Directory.GetPath(), variables: make(map[string]variable, len(environment)+ownVariableCount)}
+	s.variables["HOSTNAME"], s.variables["TERM"] = variable{value: text.New(p.Binding.Hostname)}, variable{value: text.New("dumb")}
+	s.variables["UID"], s.variables["EUID"] = uid, uid
 	for _, pair := range environment {
 		if name, _, ok := strings.Cut(pair.Data, "="); ok && name != "_" {
 			s.variables[name] = variable{value: pair.SliceFrom(len(name) + 1), isExported: true}
