@@ -30,6 +30,9 @@ const (
 	successorRecordTimeout = 5 * time.Second
 )
 
+// minSharedFlushWait is the paced wait that hides both the log's sync and a delay in which other sessions join that.
+const minSharedFlushWait = 6 * time.Millisecond
+
 // connection is one attacker connection. It is the adapter's protocol.Host.
 type connection struct {
 	server   *server
@@ -257,10 +260,15 @@ func (c *connection) Pace(phase persona.Phase, start time.Time) {
 	if c.settings.deployment.Sessions.DisablePacing {
 		return
 	}
-	c.socket.log.StartFlush()
+	dueTime := start.Add(c.profile.latency.DrawPhase(c.binding.Protocol, phase))
+	if time.Until(dueTime) < minSharedFlushWait {
+		c.socket.log.StartFlush()
+	} else {
+		c.socket.log.ScheduleFlush()
+	}
 	due := make(chan struct{})
 	timer := c.server.scheduler.NewTimer(func() { close(due) })
-	timer.Reset(start.Add(c.profile.latency.DrawPhase(c.binding.Protocol, phase)))
+	timer.Reset(dueTime)
 	select {
 	case <-due:
 	case <-c.socket.ctx.Done():
