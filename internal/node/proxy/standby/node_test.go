@@ -193,3 +193,20 @@ func TestSessionThatItsStandbyCannotRestoreStays(t *testing.T) {
 		p.requireEvents("discard")
 	})
 }
+
+func TestQueuedCommitWaitsForASendOrATick(t *testing.T) {
+	runWithPair(t, false, func(p *testPair) {
+		p.commitState()
+		for cause, trigger := range map[string]func(){"send": p.session.node.SendCommits, "tick": func() { time.Sleep(commit.TickInterval) }} {
+			synctest.Wait()
+			number := p.session.QueueCommit(Commit{State: []byte(cause), LogStart: int64(len(p.log)), LogEnd: int64(len(p.log))})
+			if synctest.Wait(); p.session.IsConfirmed(number) {
+				p.t.Errorf("the commit is confirmed before a %s", cause)
+			}
+			trigger()
+			if synctest.Wait(); !p.session.IsConfirmed(number) {
+				p.t.Errorf("the commit is not confirmed after a %s", cause)
+			}
+		}
+	})
+}
