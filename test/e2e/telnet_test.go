@@ -138,7 +138,7 @@ func checkConcurrentTelnetHandoffs(g *target) {
 	})
 	runAll(func(index int, s *session) error {
 		if output, err := enterLine(s, "echo $$ $(factor 91)"); output != s.pid+" 91: 7 13" {
-			return fmt.Errorf("session %d with PID %q printed %q (error: %v)", index, s.pid, output, err)
+			return fmt.Errorf("session %d with PID %q printed %q: %w", index, s.pid, output, err)
 		}
 		return nil
 	})

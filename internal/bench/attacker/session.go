@@ -53,7 +53,9 @@ type client interface {
 // session is one named connection of a visit. It reconnects after a rejected SQL login.
 type session struct {
 	*visit
-	step *workload.Step
+	name, protocol string
+	service        history.Service
+	step           *workload.Step
 
 	connection *history.Connection
 	wire       *wire
@@ -85,7 +87,7 @@ func (s *session) classifyError(err error) string {
 func (s *session) openConnection() error {
 	// A connection that fails keeps this random port, so that sampling by flow stays uniform.
 	flow := history.Flow{Source: netip.AddrPortFrom(netip.IPv4Unspecified(), uint16(rand.Uint32())), Target: s.service.Address}
-	s.connection = &history.Connection{Flow: flow, OpenTime: s.generator.getOffset()}
+	s.connection = &history.Connection{Name: s.name, Flow: flow, OpenTime: s.generator.getOffset()}
 	s.record.Connections = append(s.record.Connections, s.connection)
 	var err error
 	s.wire, err = dialWire(s.source, s.service.Address, s.plan.Timeout)
@@ -99,9 +101,11 @@ func (s *session) openConnection() error {
 	s.connection.RoundTrip = time.Duration(max(info.Rtt, 1)) * time.Microsecond
 	s.connection.TCPTraits = describeTraits(info)
 	s.isCloseExpected = false
-	switch s.plan.Script.Protocol {
+	switch s.protocol {
 	case workload.SSH:
 		s.client = &sshClient{session: s}
+	case workload.Telnet:
+		s.client = newTelnetClient(s)
 	case workload.SMTP:
 		s.client = newSMTPClient(s)
 	case workload.Postgres:

@@ -60,8 +60,7 @@ func (c *sshClient) runAction(ctx context.Context, action workload.Action, comma
 		return "", c.uploadFile(ctx, command, action.PayloadSize)
 	}
 	if c.terminal == nil {
-		c.terminal = &terminal{sshClient: c}
-		if _, err := c.runExchange(history.KindSetup, "", c.terminal.startShell); err != nil {
+		if _, err := c.runExchange(history.KindSetup, "", c.startShell); err != nil {
 			return "", err
 		}
 	}

@@ -17,29 +17,32 @@ const (
 	terminalRowCount    = 24
 )
 
-// terminal is the one bash pty of an SSH session.
+// terminal is the one bash pty of a connection.
 type terminal struct {
-	*sshClient
-	channel ssh.Channel
+	*session
+	stream io.ReadWriter
 	// promptLength is the length of the line that the cursor is on.
 	promptLength int
 }
 
-func (t *terminal) startShell() (_ string, err error) {
-	if t.channel, _, err = t.openChannel(); err != nil {
+func (c *sshClient) startShell() (string, error) {
+	channel, _, err := c.openChannel()
+	if err != nil {
 		return "", err
 	}
+	t := &terminal{session: c.session, stream: channel}
+	c.terminal = t
 	const noModes = "\x00"
 	request := struct {
 		Term                         string
 		Columns, Rows, Width, Height uint32
 		Modes                        string
 	}{Term: "dumb", Columns: terminalColumnCount, Rows: terminalRowCount, Modes: noModes}
-	if err := sendRequest(t.channel, "pty-req", ssh.Marshal(request)); err != nil {
+	if err := sendRequest(channel, "pty-req", ssh.Marshal(request)); err != nil {
 		return "", err
 	}
 	t.wire.pinNextWrite()
-	if err := sendRequest(t.channel, "shell", nil); err != nil {
+	if err := sendRequest(channel, "shell", nil); err != nil {
 		return "", err
 	}
 	output, err := t.readUntil(hasPromptSuffix)
@@ -55,7 +58,7 @@ func (t *terminal) readUntil(isComplete func(output []byte) bool) (string, error
 	var output []byte
 	buffer := make([]byte, 1024)
 	for !isComplete(output) {
-		count, err := t.channel.Read(buffer)
+		count, err := t.stream.Read(buffer)
 		if err != nil {
 			return string(output), fmt.Errorf("after output %.200q: %w", output, err)
 		}
@@ -69,7 +72,7 @@ func (t *terminal) readUntil(isComplete func(output []byte) bool) (string, error
 
 func (t *terminal) sendKeys(keys string, isComplete func(output []byte) bool) (string, error) {
 	t.wire.pinNextWrite()
-	if _, err := io.WriteString(t.channel, keys); err != nil {
+	if _, err := io.WriteString(t.stream, keys); err != nil {
 		return "", err
 	}
 	return t.readUntil(isComplete)

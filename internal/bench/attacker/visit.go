@@ -21,7 +21,6 @@ type visit struct {
 	generator *Generator
 	plan      *workload.Plan
 	source    netip.Addr
-	service   history.Service
 	record    *history.Session
 	variables map[string]string
 	payload   *rand.ChaCha8
@@ -30,12 +29,10 @@ type visit struct {
 }
 
 func runSession(ctx context.Context, generator *Generator, plan *workload.Plan) *history.Session {
-	source, service := generator.Manifest.ResolveAddresses(plan)
 	v := &visit{
 		generator: generator,
 		plan:      plan,
-		source:    source,
-		service:   service,
+		source:    generator.Manifest.ResolveSource(plan),
 		record:    &history.Session{ID: plan.ID, Script: plan.ScriptName, Stream: plan.Stream, StartLag: generator.getOffset() - plan.StartTime},
 		variables: map[string]string{workload.VariableSessionID: plan.ID},
 		payload:   rand.NewChaCha8(plan.PayloadSeed),
@@ -68,7 +65,8 @@ func runSession(ctx context.Context, generator *Generator, plan *workload.Plan) 
 }
 
 func (v *visit) openSession(connectionName string) error {
-	v.sessions[connectionName] = &session{visit: v, step: &workload.Step{}}
+	protocol := v.plan.Script.GetProtocol(connectionName)
+	v.sessions[connectionName] = &session{visit: v, name: connectionName, protocol: protocol, service: v.generator.Manifest.ResolveService(v.plan, protocol), step: &workload.Step{}}
 	return v.sessions[connectionName].openConnection()
 }
 

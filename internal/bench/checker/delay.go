@@ -65,7 +65,7 @@ func (c *checker) scoreDelays() {
 		byKind.addDelay(groupOrdinary, delay)
 		byKind.addDelay(string(exchange.Kind), delay)
 		byProxy.addDelay(cmp.Or(t.log.proxy, "unknown"), delay)
-		byStep.addDelay(t.session.script.Protocol+" "+action, delay)
+		byStep.addDelay(t.getProtocol()+" "+action, delay)
 		for _, impact := range c.listImpacts(exchange.SendTime, t.getEndTime(exchange)) {
 			impact.delays = append(impact.delays, delay)
 		}

@@ -82,7 +82,7 @@ func (c *checker) checkTraits(t *trace) {
 			c.report.Fingerprints.addFinding(t, "TCP options of an address changed", fmt.Sprintf("%s, usually %s", seen.value, usual))
 		case seen.value != usual:
 			t.session.setFlag("changed "+seen.name, "%.100q, usually %.100q", seen.value, usual)
-		case seen.name == traitHostKey || (seen.name == traitBanner && t.session.script.Protocol == workload.SMTP):
+		case seen.name == traitHostKey || (seen.name == traitBanner && t.getProtocol() == workload.SMTP):
 			c.checkUnique(t, seen)
 		}
 	}
@@ -101,7 +101,7 @@ func (c *checker) checkUnique(t *trace, identity trait) {
 // checkContents flags giveaways and failed expectations, and reports the
 // indicators and changes of identity that the workload's rules do not name.
 func (c *checker) checkContents(t *trace) {
-	protocol := t.session.script.Protocol
+	protocol := workload.GetDecoyProtocol(t.getProtocol())
 	matches := indicator.FindMatches(protocol, t.Banner)
 	identities := map[string]string{}
 	for _, command := range t.commands {

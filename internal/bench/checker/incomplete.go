@@ -35,7 +35,7 @@ func (t *trace) matchReplyStart(command *command, l *leg) bool {
 	state, seen, sent := &l.comparison, command.Output, l.Commands[command.index].Output
 	hasPrefix := func(sent string) bool {
 		// The client appends the start of stderr to the start of stdout.
-		size, hasTwoStreams := countCommonPrefix(seen, sent), t.session.script.Protocol == workload.SSH && command.step.Shell == ""
+		size, hasTwoStreams := countCommonPrefix(seen, sent), t.getProtocol() == workload.SSH && command.step.Shell == ""
 		return size == len(seen) || hasTwoStreams && strings.Contains(sent[size:], "\n"+seen[size:])
 	}
 	var pairs []string

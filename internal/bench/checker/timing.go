@@ -50,7 +50,7 @@ func (c *checker) collectCommandLatencies(byClass map[string]*timing.CommandLate
 		if command.Kind != history.KindCommand || command.owner == nil || command.step.Escalate || !c.workload.GetWindow().Contains(command.SendTime) {
 			continue
 		}
-		class := command.getClass(s.script.Protocol)
+		class := command.getClass(s.getMainTrace().getProtocol())
 		if byClass[class] == nil {
 			byClass[class] = &timing.CommandLatencies{}
 		}
@@ -75,7 +75,7 @@ func collectSessionLatencies(byCommands map[string]*timing.SessionLatencies, s *
 	var classes []string
 	var latencies []float64
 	for _, command := range t.commands[1:] {
-		classes = append(classes, command.getClass(s.script.Protocol))
+		classes = append(classes, command.getClass(t.getProtocol()))
 		latencies = append(latencies, convertToMilliseconds(command.Latency))
 	}
 	key := strings.Join(classes, "\n")

@@ -45,6 +45,8 @@ type trace struct {
 	firstFault *FaultReport
 }
 
+func (t *trace) getProtocol() string { return t.session.script.GetProtocol(t.Name) }
+
 // command is a client's command with the decoy that answered it.
 type command struct {
 	*history.Exchange

@@ -9,6 +9,7 @@ import (
 
 	"decoysplice/internal/bench/history"
 	"decoysplice/internal/bench/runner"
+	"decoysplice/internal/bench/workload"
 	"decoysplice/internal/lab"
 )
 
@@ -54,7 +55,7 @@ func (p *prepareFlags) prepareRun(directory, workloadPath string) error {
 	if p.command.Flags().Changed("random-faults") {
 		overrides.RandomFaultCount = &p.randomFaultCount
 	}
-	available := lab.ListAvailableProtocols()
+	available := append(lab.ListAvailableProtocols(), workload.Telnet)
 	for _, protocol := range p.protocols {
 		if !slices.Contains(available, protocol) {
 			return fmt.Errorf("--protocols has %q, but this machine can serve only %v", protocol, available)

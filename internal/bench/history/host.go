@@ -61,12 +61,17 @@ type Node struct {
 	Decoys []string `json:"decoys,omitempty"`
 }
 
-// ResolveAddresses returns the source and the target of plan.
-func (m *Manifest) ResolveAddresses(plan *workload.Plan) (netip.Addr, Service) {
+// ResolveSource returns the source of plan.
+func (m *Manifest) ResolveSource(plan *workload.Plan) netip.Addr {
 	source := m.FirstSource.As4()
 	binary.BigEndian.PutUint32(source[:], binary.BigEndian.Uint32(source[:])+uint32(plan.SourceRank))
-	services := m.Services[plan.Script.Protocol]
-	return netip.AddrFrom4(source), services[plan.TargetRank%len(services)]
+	return netip.AddrFrom4(source)
+}
+
+// ResolveService returns the target of plan's connections that have protocol.
+func (m *Manifest) ResolveService(plan *workload.Plan, protocol string) Service {
+	services := m.Services[protocol]
+	return services[plan.TargetRank%len(services)]
 }
 
 // IsSampled reports whether flow is in the uniform sample of connections.

@@ -67,6 +67,8 @@ const (
 
 // Connection is one TCP connection of a session.
 type Connection struct {
+	// Name is the workload.Step.Connection of its steps.
+	Name      string
 	Flow      Flow
 	OpenTime  time.Duration
 	CloseTime time.Duration

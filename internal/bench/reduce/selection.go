@@ -37,9 +37,10 @@ type addressPair struct {
 func NewReducer(manifest *history.Manifest, w *workload.Workload) *Reducer {
 	r := &Reducer{manifest: manifest, window: w.GetWindow(), escalatingStarts: map[addressPair][]time.Duration{}}
 	for _, plan := range workload.NewPlanner(w).ListEscalating(workload.AllSessions) {
-		source, service := manifest.ResolveAddresses(plan)
-		pair := addressPair{source: source, target: service.Address}
-		r.escalatingStarts[pair] = append(r.escalatingStarts[pair], plan.StartTime)
+		for _, protocol := range plan.Script.ListProtocols() {
+			pair := addressPair{source: manifest.ResolveSource(plan), target: manifest.ResolveService(plan, protocol).Address}
+			r.escalatingStarts[pair] = append(r.escalatingStarts[pair], plan.StartTime)
+		}
 	}
 	return r
 }

@@ -8,7 +8,7 @@ import (
 	"slices"
 )
 
-var allProtocols = []string{SSH, SMTP, Postgres, MySQL, Modbus}
+var allProtocols = []string{SSH, Telnet, SMTP, Postgres, MySQL, Modbus}
 
 var reservedDestination = regexp.MustCompile(`^(?:[\w.{}-]+\.example\.test|192\.0\.2\.\d{1,3}):\d{1,5}$`)
 
@@ -89,11 +89,13 @@ func (w *Workload) validateScript(script *Script) error {
 	if script.TimeoutMS <= 0 {
 		return fmt.Errorf("timeout_ms is %v, expected a positive number", script.TimeoutMS)
 	}
-	if w.Decoys.Cheap[script.Protocol] <= 0 {
-		return fmt.Errorf("decoys.cheap has no decoy for protocol %s", script.Protocol)
+	if _, isRenamed := script.Connections[FirstConnection]; isRenamed {
+		return errors.New("connections has an empty name: the first connection has the script's protocol")
 	}
-	if _, err := CompilePatterns(slices.Concat(w.Rules.Escalate[script.Protocol], w.Rules.Risky[script.Protocol])); err != nil {
-		return fmt.Errorf("rules for protocol %s: %w", script.Protocol, err)
+	for _, protocol := range script.ListProtocols() {
+		if err := w.validateProtocol(protocol, script.Protocol); err != nil {
+			return err
+		}
 	}
 	validator := scriptValidator{script: script, variables: []string{VariableSessionID, VariableIndex, VariableUploadSHA256}}
 	if err := validator.validateSteps(script.Steps, false); err != nil {
@@ -115,6 +117,21 @@ func (w *Workload) validateScript(script *Script) error {
 	return nil
 }
 
+// validateProtocol checks a protocol of a script whose first connection has firstProtocol.
+func (w *Workload) validateProtocol(protocol, firstProtocol string) error {
+	switch count := w.Decoys.Cheap[protocol]; {
+	case count <= 0:
+		return fmt.Errorf("decoys.cheap has no decoy for protocol %s", protocol)
+	case protocol != firstProtocol && (!w.Decoys.AllServices || count != w.Decoys.Cheap[firstProtocol] || protocol == Modbus || firstProtocol == Modbus):
+		return fmt.Errorf("%s and %s need one address: set decoys.all_services, and equal counts in decoys.cheap", firstProtocol, protocol)
+	}
+	rulesProtocol := GetDecoyProtocol(protocol)
+	if _, err := CompilePatterns(slices.Concat(w.Rules.Escalate[rulesProtocol], w.Rules.Risky[rulesProtocol])); err != nil {
+		return fmt.Errorf("rules for protocol %s: %w", rulesProtocol, err)
+	}
+	return validateChoice("protocol", protocol, allProtocols...)
+}
+
 func (v *scriptValidator) validateSteps(steps []*Step, isInLoop bool) error {
 	for index, step := range steps {
 		if err := v.validateStep(cmp.Or(step, &Step{}), isInLoop); err != nil {
@@ -125,7 +142,7 @@ func (v *scriptValidator) validateSteps(steps []*Step, isInLoop bool) error {
 }
 
 func (v *scriptValidator) validateStep(step *Step, isInLoop bool) error {
-	if err := validateAction(step, v.script.Protocol); err != nil {
+	if err := validateAction(step, v.script.GetProtocol(step.Connection)); err != nil {
 		return err
 	}
 	isCommand := step.GetCommand() != ""
@@ -163,12 +180,12 @@ func validateAction(step *Step, protocol string) error {
 		protocols []string
 	}{
 		{"exec", step.Exec != "", []string{SSH}},
-		{"shell", step.Shell != "", []string{SSH}},
+		{"shell", step.Shell != "", []string{SSH, Telnet}},
 		{"script", step.Script != "", []string{SSH}},
 		{"send", step.Send != "", []string{SMTP}},
 		{"query", step.Query != "", []string{Postgres, MySQL}},
 		{"pdu", step.PDU != "", []string{Modbus}},
-		{"login", step.Login != "", []string{SSH, Postgres, MySQL}},
+		{"login", step.Login != "", []string{SSH, Telnet, Postgres, MySQL}},
 		{"upload", step.Upload != nil, []string{SSH}},
 		{"data", step.Data != nil, []string{SMTP}},
 		{"forward", step.Forward != nil, []string{SSH}},

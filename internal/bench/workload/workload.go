@@ -5,6 +5,7 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -23,6 +24,7 @@ const Version = 1
 // The protocols of scripts.
 const (
 	SSH      = "ssh"
+	Telnet   = "telnet"
 	SMTP     = "smtp"
 	Postgres = "postgres"
 	MySQL    = "mysql"
@@ -122,6 +124,8 @@ type Decoys struct {
 	Cheap            map[string]int `yaml:"cheap"`
 	Full             int            `yaml:"full"`
 	FullSessionLimit int            `yaml:"full_session_limit"`
+	// AllServices gives the protocols of a server the same addresses.
+	AllServices bool `yaml:"all_services"`
 }
 
 // Rules holds the patterns that the front door and the checker each compile.
@@ -145,15 +149,35 @@ type Fault struct {
 
 // Script is the behaviour of one kind of attacker.
 type Script struct {
-	Protocol  string                     `yaml:"protocol"`
-	Weights   Weights                    `yaml:"weights"`
-	Handoff   string                     `yaml:"handoff"`
-	ThinkMS   *distribution.Distribution `yaml:"think_ms"`
-	TimeoutMS float64                    `yaml:"timeout_ms"`
-	Steps     []*Step                    `yaml:"steps"`
+	Protocol string `yaml:"protocol"`
+	// Connections has the protocols of named connections, where they are not Protocol.
+	Connections map[string]string          `yaml:"connections"`
+	Weights     Weights                    `yaml:"weights"`
+	Handoff     string                     `yaml:"handoff"`
+	ThinkMS     *distribution.Distribution `yaml:"think_ms"`
+	TimeoutMS   float64                    `yaml:"timeout_ms"`
+	Steps       []*Step                    `yaml:"steps"`
 
 	// FlatSteps holds all steps, those in loops included, by Step.Index.
 	FlatSteps []*Step `yaml:"-"`
+}
+
+// GetProtocol returns the protocol of a Step.Connection.
+func (s *Script) GetProtocol(connectionName string) string {
+	return cmp.Or(s.Connections[connectionName], s.Protocol)
+}
+
+// ListProtocols returns the sorted protocols of the script's connections.
+func (s *Script) ListProtocols() []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq([]string{s.Protocol}, maps.Values(s.Connections)))))
+}
+
+// GetDecoyProtocol returns the protocol whose rules and replies a connection with protocol has.
+func GetDecoyProtocol(protocol string) string {
+	if protocol == Telnet {
+		return SSH
+	}
+	return protocol
 }
 
 // GetTimeout returns the reply timeout.
@@ -238,7 +262,7 @@ func (w *Workload) applyScale(scale float64) {
 
 func (w *Workload) selectProtocols(protocols []string) {
 	for _, name := range w.ListScriptNames() {
-		if !slices.Contains(protocols, w.Scripts[name].Protocol) {
+		if slices.ContainsFunc(w.Scripts[name].ListProtocols(), func(protocol string) bool { return !slices.Contains(protocols, protocol) }) {
 			w.SkippedScripts = append(w.SkippedScripts, name)
 			delete(w.Scripts, name)
 		}

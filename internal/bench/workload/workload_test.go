@@ -115,9 +115,10 @@ func TestMarksAgreeWithRulesInShippedWorkloads(t *testing.T) {
 			t.Fatal(err)
 		}
 		for name, script := range w.Scripts {
-			escalate, _ := CompilePatterns(w.Rules.Escalate[script.Protocol])
-			risky, _ := CompilePatterns(w.Rules.Risky[script.Protocol])
 			for _, step := range script.FlatSteps {
+				protocol := GetDecoyProtocol(script.GetProtocol(step.Connection))
+				escalate, _ := CompilePatterns(w.Rules.Escalate[protocol])
+				risky, _ := CompilePatterns(w.Rules.Risky[protocol])
 				command := step.GetCommand()
 				if (escalate.FindMatches(command) != nil) != step.Escalate || (risky.FindMatches(command) != nil) != step.Risky {
 					t.Errorf("%s: script %s: marks and rules disagree on %q", path, name, command)

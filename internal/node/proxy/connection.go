@@ -158,9 +158,10 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 	}
 	defer c.socket.Close()
 	defer c.trackConnection(ctx)()
-	if c.probe == probeRecorded {
+	switch c.probe {
+	case probeRecorded:
 		return c.recordProbe()
-	} else if c.probe == probeRelayed {
+	case probeRelayed:
 		defer time.AfterFunc(relayedProbeTimeout, func() { c.abortSession(errProbeTimeout) }).Stop()
 	}
 	if c.identity, err = c.server.identities.Get(c.profile.persona, c.binding.Target.Addr()); err != nil {

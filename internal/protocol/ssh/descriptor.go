@@ -9,7 +9,7 @@ import (
 // Descriptor describes SSH, and the shell messages of any other adapter.
 var Descriptor = protocol.Descriptor{
 	Name:              protocolName,
-	NewAdapter:        func() protocol.Adapter { return New() },
+	NewAdapter:        New,
 	HasDeltas:         true,
 	IsDeterministic:   determinism.IsDeterministic,
 	IsReadOnlyRequest: determinism.IsReadOnly,

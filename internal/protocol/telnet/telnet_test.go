@@ -252,9 +252,10 @@ func TestSnapshotAtEachByteContinuesTheSession(t *testing.T) {
 
 func summarizeInputs(inputs []protocol.Message) (keys, commands, lastSize string) {
 	for _, input := range inputs {
-		if input.Kind == shell.KindData {
+		switch input.Kind {
+		case shell.KindData:
 			keys += string(input.Data)
-		} else if input.Kind == shell.KindResize {
+		case shell.KindResize:
 			lastSize = string(input.Data)
 		}
 		if input.Has(protocol.Submit) {
