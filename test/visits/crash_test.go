@@ -35,7 +35,9 @@ func TestRealServersKeepTheirWritesThroughCrashesOfTheirHost(t *testing.T) {
 		value := v.openClient().runLine(startDaemon + "head -c 9 /dev/urandom | base64 | tee /tmp/f")
 		testenv.WaitUntil(t, "the slots have recovery records", func() bool {
 			records, _ := filepath.Glob(filepath.Join(c.Directory, "data/full-host-1/slots/*.resident"))
-			return len(records) == 4
+			// A machine that is short of process ids makes the host suspend departed visits.
+			archives, _ := filepath.Glob(filepath.Join(c.Directory, "data/full-host-1/slots/*.slot"))
+			return len(records)+len(archives) == 4
 		})
 		testenv.RequireNoError(t, c.Restart("full-host-1"))
 		testenv.WaitUntil(t, "the host serves the visit", func() bool { return v.runOnce("pwd") == "/root" })
