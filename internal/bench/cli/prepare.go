@@ -34,6 +34,7 @@ func addPrepareFlags(command *cobra.Command) *prepareFlags {
 	flags.StringSliceVar(&p.protocols, "protocols", nil, "skip the scripts of other protocols, which makes the run invalid")
 	flags.IntVar(&p.randomFaultCount, "random-faults", 0, "replace the workload's faults with this number of random ones")
 	flags.Uint64Var(&p.settings.Overrides.FaultSeed, "fault-seed", 0, "seed of --random-faults")
+	flags.IntVar(&p.lab.SwitchCount, "switches", 1, "number of switches; their hosts run the attackers")
 	flags.IntVar(&p.lab.CellCount, "cells", 0, "number of cells (default 1)")
 	flags.IntVar(&p.lab.AgentCount, "agents", 0, "number of agents (default 1 per host, at least 2)")
 	flags.IntVar(&p.lab.ProxyCount, "proxies", 0, "number of proxies (default 1 per 2,000 sessions or per host, at least 2)")
@@ -76,7 +77,6 @@ func newPrepareCommand() *cobra.Command {
 	prepare := addPrepareFlags(command)
 	flags := command.Flags()
 	hosts := flags.StringArray("host", nil, "ADDRESS or ADDRESS=ROLE,...; once for each host")
-	flags.IntVar(&prepare.lab.SwitchCount, "switches", 1, "number of switches; their hosts run the attackers")
 	flags.Uint16Var(&prepare.lab.HostTunnelPort, "tunnel-port", lab.DefaultHostTunnelPort, "UDP port of the tunnel between the hosts")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		for _, host := range *hosts {
