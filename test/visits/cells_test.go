@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -203,7 +204,13 @@ func (c *cellLab) addSecondCell() {
 	writers, clients := c.openClients(false)
 	c.runUnderLoad(func() {
 		c.requireSuccess(c.applyInventory(c.deployment.Source))
+		// With only its own file, a new proxy would not ask the former owners of a visit.
+		isController := func(node lab.Node) bool { return node.Role == "controller" }
+		c.applyFault(c.Pause, isController)
+		testenv.RequireNoError(c.t, os.Truncate(filepath.Join(c.Directory, lab.LogDirectoryName, "proxy-4.log"), 0))
 		c.applyFault(c.Restart, isInSecondCell)
+		writers[0].waitForNodeLog("proxy-4", "the proxy has settings version 0")
+		c.applyFault(c.Resume, isController)
 		c.waitForShares("proxy-[1-6]")
 	})
 	expectAppends(writers, clients)

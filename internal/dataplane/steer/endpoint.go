@@ -43,8 +43,9 @@ type Endpoint struct {
 
 	probeSocket *net.UDPConn
 	// contactTime is when a switch last confirmed that it receives probe replies.
-	contactTime  atomic.Pointer[time.Time]
-	isOverloaded atomic.Bool
+	contactTime     atomic.Pointer[time.Time]
+	isOverloaded    atomic.Bool
+	settingsVersion atomic.Int64
 	// foreignFlowTime is when a probe last had flagForeignFlows.
 	foreignFlowTime atomic.Pointer[time.Time]
 

@@ -15,11 +15,12 @@ import (
 // Probes and their replies are datagrams inside the tunnel, so they depend on the
 // same devices, routes and filters as attackers' packets.
 //
-//	probe: version u8 | flags u8
+//	probe: version u8 | flags u8 | only with several cells, the settings version i64
 //	reply: version u8 | flowtable.Status
 const (
-	probePort    = 0x5c00
-	probeVersion = 1
+	probePort       = 0x5c00
+	probeVersion    = 1
+	probeHeaderSize = 2
 	// contactTimeout is how long a proxy that no switch reaches still reports that it is ready.
 	contactTimeout = 2 * time.Second
 )
@@ -50,13 +51,16 @@ func (t *tunnel) listenForProbes() (*net.UDPConn, error) {
 // the proxy has sessions: a switch takes a closed port for the end of the process.
 func (e *Endpoint) ServeProbes(ctx context.Context, getStatus func() flowtable.Status) {
 	context.AfterFunc(ctx, func() { e.probeSocket.Close() })
-	for probe := make([]byte, 2); ; {
+	for probe := make([]byte, probeHeaderSize+8); ; {
 		length, sender, err := e.probeSocket.ReadFromUDPAddrPort(probe)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if length != len(probe) || probe[0] != probeVersion {
+		if length < probeHeaderSize || probe[0] != probeVersion {
 			continue
+		}
+		if length == len(probe) {
+			e.settingsVersion.Store(max(e.settingsVersion.Load(), int64(binary.BigEndian.Uint64(probe[probeHeaderSize:]))))
 		}
 		e.isOverloaded.Store(probe[1]&flagOverloaded != 0)
 		if probe[1]&flagAnswered != 0 {
@@ -72,6 +76,9 @@ func (e *Endpoint) ServeProbes(ctx context.Context, getStatus func() flowtable.S
 
 // IsOverloaded reports whether the latest probe asked the proxy to give sessions away.
 func (e *Endpoint) IsOverloaded() bool { return e.isOverloaded.Load() }
+
+// GetSettingsVersion returns the highest by which a switch has steered flows to several cells, or 0.
+func (e *Endpoint) GetSettingsVersion() int64 { return e.settingsVersion.Load() }
 
 // AreFlowsAtHome reports whether no switch has recently known of a flow outside its home cell.
 func (e *Endpoint) AreFlowsAtHome() bool {

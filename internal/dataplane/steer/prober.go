@@ -129,6 +129,9 @@ func (p *prober) runTick(state control.State, shares map[string]int, homes flowt
 	}
 	for _, proxy := range actions.Probes {
 		probe := []byte{probeVersion, 0}
+		if !homes.IsEmpty() {
+			probe = binary.BigEndian.AppendUint64(probe, uint64(state.Table.Version.Settings))
+		}
 		if len(foreignCells) > 0 {
 			probe[1] |= flagForeignFlows
 		}

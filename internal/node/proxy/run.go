@@ -154,6 +154,7 @@ func (s *server) applyState(ctx context.Context, state control.State, endpoint *
 	s.capture.SetNodes(placed.cell.Captures)
 	s.decoys.SetAgents(state.Deployment.Agents, placed.Position)
 	s.setVisitOwners(state)
+	s.steering.lag.setAppliedVersion(state.Version)
 	go func() {
 		if err := s.identities.Warm(ctx, loaded.deployment.ListKeyedServices(loaded.findPersona), 1); err != nil && ctx.Err() == nil {
 			slog.Error("host keys were not prepared", "error", err)

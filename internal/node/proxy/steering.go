@@ -28,6 +28,7 @@ import (
 type steering struct {
 	endpoint   *steer.Endpoint
 	kernelErr  steer.KernelError
+	lag        settingsLag
 	cpuPercent atomic.Int32
 	logLatency atomic.Int64
 	// closedClaims maps the steer.Flow of a closed connection to its steer.Claim, until
@@ -50,7 +51,11 @@ func (s *server) maintainKernelState(ctx context.Context) {
 
 // checkSteering says why attackers' packets do not reach the proxy.
 func (s *server) checkSteering() error {
-	return errors.Join(s.steering.kernelErr.Get(), s.steering.endpoint.CheckContact())
+	return errors.Join(s.steering.kernelErr.Get(), s.steering.endpoint.CheckContact(), s.checkSettings())
+}
+
+func (s *server) checkSettings() error {
+	return s.steering.lag.checkVersion(s.steering.endpoint.GetSettingsVersion())
 }
 
 // measureCPU follows the whole machine, since the proxy's capture node and cheap
@@ -81,7 +86,7 @@ func (s *server) getProbeStatus() flowtable.Status {
 	connectionPercent := 100 * s.admission.countConnections() / s.settings.Load().deployment.Sessions.ConnectionLimit
 	return flowtable.Status{
 		Incarnation: uint64(s.startTime.UnixNano()),
-		IsReady:     s.isReady() && s.steering.kernelErr.Get() == nil,
+		IsReady:     s.checkSettings() == nil && s.isReady() && s.steering.kernelErr.Get() == nil,
 		LoadPercent: uint8(failpoint.Override("load-percent", min(max(int(s.steering.cpuPercent.Load()), connectionPercent), math.MaxUint8), s.node.Name)),
 		HomesDigest: s.shards.computeHomesDigest(s.placement.Load()),
 		LogLatency:  failpoint.Override("log-latency", time.Duration(s.steering.logLatency.Load())),
