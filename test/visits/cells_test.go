@@ -234,7 +234,9 @@ func (c *cellLab) findProxy(w *cellWriter) lab.Node {
 func (c *cellLab) failOneMachineInEachCell() {
 	writers, clients := c.openClients(true)
 	failed := []lab.Node{c.findProxy(writers[0]), c.findProxy(writers[1])}
-	c.applyFault(c.Kill, func(node lab.Node) bool { return node.Machine == failed[0].Machine || node.Machine == failed[1].Machine })
+	c.applyFault(c.Kill, func(node lab.Node) bool {
+		return node.Machine == failed[0].Machine || node.Machine == failed[1].Machine
+	})
 	expectAppends(writers, clients)
 	for index, w := range writers {
 		clients[index].expectLine(trigger, triggerReply)
