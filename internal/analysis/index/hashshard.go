@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"time"
 
 	"decoysplice/internal/analysis/upload"
@@ -98,7 +99,7 @@ func (h *hashShard) openStream(id record.SessionID) *stream {
 	return s
 }
 
-// addRecord may keep the payload of entry.
+// addRecord may keep the payload of entry, unless that is of type record.Wire.
 func (h *hashShard) addRecord(entry record.Record) {
 	s := h.streams[entry.Session]
 	startsUpload := (s == nil || !s.hasUpload) && (h.idleUploads[entry.Session] || upload.IsCandidate(entry))
@@ -133,6 +134,9 @@ func (h *hashShard) addRecord(entry record.Record) {
 	default:
 		if len(s.reordered) == 0 {
 			s.progressTime = entry.Time
+		}
+		if entry.Type == record.Wire {
+			entry.Payload = bytes.Clone(entry.Payload)
 		}
 		s.reordered[entry.Sequence] = entry
 		h.bufferedBytes += recordOverhead + len(entry.Payload)

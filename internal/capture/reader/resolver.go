@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -68,16 +69,24 @@ type TailResolver struct {
 
 // ResolveRecord takes each record in order, and returns it or the Input that it
 // replaces. It frees all data up to that input, so that idle sessions use little
-// memory. Read may therefore succeed where it fails. It keeps the payload of stored,
+// memory. Read may therefore succeed where it fails. It does not keep the payload of stored,
 // and that of a restored Input reuses the capacity of buffer.
 func (r *TailResolver) ResolveRecord(stored record.Record, buffer []byte) (resolved record.Record, err error) {
 	switch s := &r.stream; stored.Type {
 	case record.Wire:
-		s.appendWire(stored.Payload)
+		if s.decrypter == nil && len(s.data) == 0 {
+			s.appendWire(bytes.Clone(stored.Payload))
+		} else {
+			s.appendWire(stored.Payload)
+		}
 	case record.Event:
 		s.applyEvent(stored)
 	case record.InputReference:
-		return stored.ResolveReference(buffer, s.takeData)
+		resolved, err = stored.ResolveReference(buffer, s.takeData)
+		if s.decrypter != nil && s.data == nil {
+			s.decrypter.ReleasePayloads()
+		}
+		return resolved, err
 	}
 	return stored, nil
 }
@@ -87,7 +96,7 @@ func (r *TailResolver) GetBufferedSize() int {
 	if r.stream.decrypter == nil {
 		return len(r.stream.data)
 	}
-	return len(r.stream.data) + r.stream.decrypter.GetBufferedSize()
+	return len(r.stream.data) + r.stream.decrypter.GetMemorySize()
 }
 
 // Discard frees those bytes. All later references fail.

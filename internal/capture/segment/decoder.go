@@ -16,6 +16,8 @@ import (
 const (
 	readSize  = 1 << 20
 	blockSize = 4096
+	// minSkippedSize is that of a batch whose copy costs more than a read of its own.
+	minSkippedSize = 64 << 10
 	// maxUndatedSize bounds the batches that are held until their sync frame
 	// is read. It exceeds the size of any group commit.
 	maxUndatedSize = 2 * record.MaxBatchSize
@@ -39,7 +41,12 @@ type decoder struct {
 	window        []byte
 	// buffers holds the pooled memory of the windows, oldest first. A frame stays valid
 	// until its buffer is released.
-	buffers []*[readSize]byte
+	buffers      []*[readSize]byte
+	isCompressed bool
+	// skipBatch, unless nil, is called for large batches, and reports whether one need not be read.
+	skipBatch func(record.BatchID) bool
+	// isAmongLargeBatches ends a read after the headers of the next batch, since that may be skipped.
+	isAmongLargeBatches bool
 }
 
 // readEntries calls visit for each intact batch between the offsets start and end.
@@ -49,6 +56,9 @@ func (d *decoder) readEntries(start, end int64, visit func(entry Entry, start, e
 	var undated []frame
 	visitUndated := func(sync *frame) error {
 		for _, current := range undated {
+			if current.body == nil {
+				continue // It was skipped.
+			}
 			entry := Entry{Batch: current.body, SyncTime: current.time, Estimated: sync == nil}
 			if sync != nil {
 				entry.SyncTime, current.end = sync.time, sync.end
@@ -111,6 +121,19 @@ func (d *decoder) readFrame() (frame, error) {
 			d.skipToMarker()
 			continue
 		}
+		if frameKind(header[9]) == kindBatch {
+			d.isAmongLargeBatches = d.skipBatch != nil && size >= minSkippedSize && !d.isCompressed
+		}
+		if d.isAmongLargeBatches && size >= minSkippedSize {
+			if err := d.fillWindow(FrameHeaderSize + record.BatchHeaderSize); err != nil {
+				return frame{}, err
+			}
+			if d.skipBatch(record.Batch(d.window[FrameHeaderSize:]).ID()) {
+				start := d.offset
+				d.window, d.offset = d.window[min(size, len(d.window)):], start+int64(size)
+				return frame{kind: kindBatch, start: start, end: d.offset}, nil
+			}
+		}
 		if err := d.fillWindow(size); err != nil {
 			return frame{}, err
 		}
@@ -133,6 +156,7 @@ func (d *decoder) skipBytes(count int) {
 
 // skipToMarker advances to the next offset at which a marker can begin.
 func (d *decoder) skipToMarker() {
+	d.isAmongLargeBatches = false
 	index := bytes.Index(d.window[1:], binary.LittleEndian.AppendUint64(nil, d.id.Marker))
 	if index < 0 {
 		index = len(d.window) - markerSize
@@ -148,7 +172,11 @@ func (d *decoder) fillWindow(size int) error {
 	if d.offset+int64(size) > d.limit {
 		return io.EOF
 	}
-	window := d.allocateWindow(min(int64(max(size, readSize)), d.limit-d.offset))
+	fillSize := max(size, readSize)
+	if d.isAmongLargeBatches {
+		fillSize = size + 2*FrameHeaderSize + record.BatchHeaderSize
+	}
+	window := d.allocateWindow(min(int64(fillSize), d.limit-d.offset))
 	retained := copy(window, d.window)
 	d.window = window
 	return ReadBlocks(d.file, window[retained:], d.offset+int64(retained))

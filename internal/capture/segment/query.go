@@ -86,7 +86,21 @@ func Scan(ctx context.Context, source Source, id ID, index *Index, query Query, 
 		}
 	}
 	if len(selected) > 0 {
-		if err := source.decodeSegment(id, func(decoder *decoder) error { return decoder.readExtents(selected, visit) }); err != nil {
+		err := source.decodeSegment(id, func(decoder *decoder) error {
+			// The other holder of a stripe sends it. Small reads would be slow in the archive.
+			if index != nil && index.ArchiveDirectory == "" && !(query.ExcludeEven.IsEmpty() && query.ExcludeOdd.IsEmpty()) {
+				listed := index.CollectBatches()
+				decoder.skipBatch = func(id record.BatchID) bool {
+					isSkipped := listed.Contains(id) && !query.selectsBatch(id)
+					if isSkipped {
+						covered.Add(id)
+					}
+					return isSkipped
+				}
+			}
+			return decoder.readExtents(selected, visit)
+		})
+		if err != nil {
 			return false, err
 		}
 	}

@@ -49,6 +49,6 @@ func (s Source) decodeSegment(id ID, decode func(*decoder) error) error {
 		if err != nil {
 			return err
 		}
-		return decode(&decoder{id: id, file: original})
+		return decode(&decoder{id: id, file: original, isCompressed: original != file})
 	})
 }

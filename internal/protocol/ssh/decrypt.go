@@ -6,16 +6,24 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 
 	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/ssh/packet"
 	"decoysplice/internal/protocol/ssh/wire"
 )
 
+// wireBufferSize holds a few of an upload's packets.
+const wireBufferSize = 128 << 10
+
+var wireBuffers = sync.Pool{New: func() any { return new([wireBufferSize]byte) }}
+
 // InputDecrypter recovers the packets that an attacker sent from a session's
 // wire records and Secret events.
 type InputDecrypter struct {
-	unread         []byte
+	unread []byte
+	// buffer, unless nil, is from wireBuffers. unread is a part of it, or has outgrown it.
+	buffer         *[wireBufferSize]byte
 	hasVersionLine bool
 	stream         *packet.Stream
 	// exchanges holds the keys that are not in use yet.
@@ -31,7 +39,33 @@ func NewInputDecrypter() *InputDecrypter {
 }
 
 // AddWire appends a copy of the next wire bytes.
-func (d *InputDecrypter) AddWire(data []byte) { d.unread = append(d.unread, data...) }
+func (d *InputDecrypter) AddWire(data []byte) {
+	if d.buffer == nil && len(data) >= wireBufferSize/8 && len(d.unread)+len(data) <= wireBufferSize {
+		d.buffer = wireBuffers.Get().(*[wireBufferSize]byte)
+		d.unread = append(d.buffer[:0], d.unread...)
+	}
+	d.unread = append(d.unread, data...)
+}
+
+// ReleasePayloads lets the decrypter reuse the memory of all results of ReadPayload.
+func (d *InputDecrypter) ReleasePayloads() {
+	switch {
+	case d.buffer == nil:
+	case len(d.unread) == 0:
+		wireBuffers.Put(d.buffer)
+		d.buffer, d.unread = nil, nil
+	case len(d.unread) <= wireBufferSize/2:
+		d.unread = append(d.buffer[:0], d.unread...)
+	}
+}
+
+// GetMemorySize returns the number of bytes that the decrypter keeps from being freed.
+func (d *InputDecrypter) GetMemorySize() int {
+	if d.buffer == nil {
+		return len(d.unread)
+	}
+	return wireBufferSize + len(d.unread)
+}
 
 // GetBufferedSize returns the number of wire bytes that are not decrypted yet.
 func (d *InputDecrypter) GetBufferedSize() int { return len(d.unread) }
