@@ -16,6 +16,8 @@ import (
 // Offsets in an Index refer to the original, which `zstd -d` restores.
 const (
 	chunkSize = 1 << 20
+	// decompressionMargin lets the decompressor write past the end of a chunk, as its fastest code does.
+	decompressionMargin = 64
 
 	frameMagic      = 0xFD2FB528
 	tableMagic      = 0x184D2A5E
@@ -150,10 +152,14 @@ func (f *compressedFile) ReadAt(buffer []byte, offset int64) (count int, err err
 			if err := ReadBlocks(f.file, encoded, f.offsets[index]); err != nil {
 				return count, err
 			}
-			f.cached, f.cachedIndex = make([]byte, chunkSize), index
-			if chunk, err := getDecompressor().DecodeAll(encoded, nil); err == nil {
-				copy(f.cached, chunk)
+			if f.cachedIndex = index; f.cached == nil {
+				f.cached = make([]byte, chunkSize, chunkSize+decompressionMargin)
 			}
+			chunk, err := getDecompressor().DecodeAll(encoded, f.cached[:0])
+			if err != nil {
+				chunk = nil
+			}
+			clear(f.cached[copy(f.cached, chunk):])
 		}
 		count += copy(buffer[count:], f.cached[position%chunkSize:])
 	}

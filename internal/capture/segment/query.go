@@ -85,7 +85,11 @@ func Scan(ctx context.Context, source Source, id ID, index *Index, query Query, 
 			}
 		}
 	}
-	if len(selected) > 0 {
+	if index != nil && len(query.Sessions) > 0 && len(selected) > 1 {
+		if err := scanConcurrently(ctx, source, id, selected, query, visitor, &covered); err != nil {
+			return false, err
+		}
+	} else if len(selected) > 0 {
 		err := source.decodeSegment(id, func(decoder *decoder) error {
 			// The other holder of a stripe sends it. Small reads would be slow in the archive.
 			if index != nil && index.ArchiveDirectory == "" && !(query.ExcludeEven.IsEmpty() && query.ExcludeOdd.IsEmpty()) {
