@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/analysis/console"
+	"decoysplice/internal/cli/emulate"
 )
 
 // listenerVariable passes the console's socket to the process that replaces
@@ -52,7 +53,7 @@ func newConsoleCommand() *cobra.Command {
 		fmt.Fprintf(command.OutOrStdout(), "The console is at %s://%s/%s\n", scheme, listener.Addr(), fragment)
 		log.setProgressHandler(nil)
 		return console.Serve(ctx, listener, console.Options{
-			Token: token, Index: log.Catalog, OpenSession: log.openSession,
+			Token: token, Index: log.Catalog, OpenSession: log.openSession, Emulate: emulate.NewEmulator(log.personaPaths),
 			CheckNodes: newNodeChecker(log.flags.deploymentFlags), EscalateSession: log.escalateToSlot,
 		})
 	})

@@ -31,6 +31,8 @@ type indexedLog struct {
 	flags    *logFlags
 	log      *reader.Reader
 	progress *progress
+	// personaPaths is keyed by name.
+	personaPaths map[string]string
 	// incomplete is reported after the command has printed what it found.
 	incomplete error
 }
@@ -86,7 +88,7 @@ func (f *indexFlags) openIndexedLog() (*indexedLog, error) {
 		return nil, err
 	}
 	configureIndex(opened, deployment, f.mmdbPaths)
-	return &indexedLog{Catalog: opened.Catalog, local: opened, flags: f.logFlags, log: log}, nil
+	return &indexedLog{Catalog: opened.Catalog, local: opened, flags: f.logFlags, log: log, personaPaths: deployment.Personas}, nil
 }
 
 func (f *indexFlags) connectToIndexers(log *reader.Reader, deployment *config.Deployment) (*indexedLog, error) {
@@ -102,7 +104,7 @@ func (f *indexFlags) connectToIndexers(log *reader.Reader, deployment *config.De
 	}
 	catalog := index.NewCatalog(credentials.ClientConfig(pki.RoleIndexer), deployment.Indexers)
 	configureCatalog(catalog, deployment)
-	return &indexedLog{Catalog: catalog, flags: f.logFlags, log: log}, nil
+	return &indexedLog{Catalog: catalog, flags: f.logFlags, log: log, personaPaths: deployment.Personas}, nil
 }
 
 func configureCatalog(catalog *index.Catalog, deployment *config.Deployment) {

@@ -12,7 +12,7 @@ func NewRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	addCommandGroup(root, "Try and set up:", newLabCommand(), newDoctorCommand(), newInitCommand(), newImageCommand(), newGuestCommand(), newPersonaCommand())
+	addCommandGroup(root, "Try and set up:", newLabCommand(), newDoctorCommand(), newInitCommand(), newImageCommand(), newGuestCommand(), newEmulateCommand(), newPersonaCommand())
 	addCommandGroup(root, "Analyze:", newSessionsCommand(), newConsoleCommand(), newExportCommand(), newEgressCommand())
 	addCommandGroup(root, "Operate:", newStatusCommand(), newHealthCommand(), newConfigCommand(), newRulesCommand(), newDrainCommand(),
 		newCertificatesCommand(), newFlowsCommand(), newMetricsCommand(), newProfileCommand())

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
 	"decoysplice/internal/analysis/backtest"
+	"decoysplice/internal/cli/emulate"
 	"decoysplice/internal/cluster/rules"
 )
 
@@ -42,7 +42,7 @@ func newRulesBacktestCommand() *cobra.Command {
 		var latest backtest.Progress
 		logLines := rate.Sometimes{Interval: 5 * progressDelay}
 		logLines.Do(func() {}) // A quick backtest prints no line.
-		results, err := backtest.Run(ctx, log.Catalog, filters.getValues(), set, func(progress backtest.Progress) {
+		results, err := backtest.Run(ctx, backtest.Sources{Catalog: log.Catalog, OpenSession: log.openSession, Emulate: emulate.NewEmulator(log.personaPaths)}, filters.getValues(), set, func(progress backtest.Progress) {
 			log.progress.addCount(progress.DoneCount-latest.DoneCount, fmt.Sprintf("of %d sessions tested", progress.TotalCount))
 			if latest = progress; !isTerminal(command.ErrOrStderr()) {
 				logLines.Do(func() { command.PrintErrf("%d of %d sessions tested\n", progress.DoneCount, progress.TotalCount) })
@@ -62,19 +62,26 @@ func newRulesBacktestCommand() *cobra.Command {
 func printBacktest(output io.Writer, results []*backtest.Result, sessionCount int) error {
 	rows := [][]any{{"RULE", "PROTOCOL", "ACTION", "HITS", "SESSIONS", "TAGGED", "LIMITED", "ESCALATED", "WOULD ESCALATE", "CHANGE"}}
 	examples := [][]any{{"RULE", "EXAMPLE", "COMMAND"}}
-	var recordedCount, escalationCount int
+	var recordedCount, escalationCount, undecidedCount int
 	for _, result := range results {
 		name := formatCell(result.Name, 40)
 		rows = append(rows, []any{name, result.Protocol, result.Action, result.HitCount, result.SessionCount, result.TagCount, result.LimitedCount,
 			result.RecordedCount, result.EscalationCount, fmt.Sprintf("%+d", result.EscalationChange)})
 		recordedCount, escalationCount = recordedCount+result.RecordedCount, escalationCount+result.EscalationCount
+		undecidedCount += result.UndecidedCount
 		for _, example := range result.Examples {
 			examples = append(examples, []any{name, example.Session, formatCell(example.Command, 90)})
 		}
 	}
 	total := fmt.Sprintf("Of %d sessions with commands, %d escalated and %d would (%+d).", sessionCount, recordedCount, escalationCount, escalationCount-recordedCount)
-	if slices.ContainsFunc(results, func(result *backtest.Result) bool { return result.EscalationChange < 0 }) {
-		total += " A command that a rule no longer matches still escalates if the emulator cannot answer it."
+	if undecidedCount > 0 {
+		total += fmt.Sprintf(" %d more may escalate as unsupported input: no emulator could replay them.", undecidedCount)
 	}
 	return printTables(output, rows, examples, [][]any{{total}})
+}
+
+func newEmulateCommand() *cobra.Command {
+	return &cobra.Command{Use: emulate.Command, Hidden: true, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
+		return emulate.Serve(command.InOrStdin(), command.OutOrStdout())
+	}}
 }

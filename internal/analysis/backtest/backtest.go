@@ -28,6 +28,8 @@ type Result struct {
 	EscalationCount  int `json:"escalation_count"`
 	RecordedCount    int `json:"recorded_escalation_count"`
 	EscalationChange int `json:"escalation_change"`
+	// UndecidedCount has the further sessions that may escalate as unsupported input, since no emulator has replayed them.
+	UndecidedCount int `json:"undecided_count,omitempty"`
 	// TagCount has the sessions that the rule would tag or alert on, and LimitedCount those that its rate would refuse.
 	TagCount     int       `json:"tag_count"`
 	LimitedCount int       `json:"limited_count"`
@@ -47,6 +49,7 @@ type Progress struct {
 }
 
 type backtest struct {
+	sources Sources
 	set     *rules.Set
 	results []*Result
 	byRule  map[rules.Identity]*Result
@@ -56,20 +59,23 @@ type backtest struct {
 
 // Run returns the results of the rules of set in their order, followed by the other causes of escalations.
 // criteria are those of index.ParseFilter. Sessions without commands are skipped.
-func Run(ctx context.Context, x *index.Catalog, criteria url.Values, set *rules.Set, reportProgress func(Progress)) ([]*Result, error) {
+func Run(ctx context.Context, sources Sources, criteria url.Values, set *rules.Set, reportProgress func(Progress)) ([]*Result, error) {
 	criteria.Add("has-commands", "yes")
 	filter, err := index.ParseFilter(criteria)
 	var progress Progress
 	if err == nil {
-		progress.TotalCount, _, err = x.CountSessions(ctx, filter, record.SessionID{})
+		progress.TotalCount, _, err = sources.Catalog.CountSessions(ctx, filter, record.SessionID{})
 	}
 	if err != nil {
 		return nil, err
 	}
 	b := newBacktest(set)
+	b.sources = sources
 	reportProgress(progress)
-	err = x.ReadHistories(ctx, filter, func(items []index.FeedItem, sessionCount int) error {
-		b.addSessions(items)
+	err = sources.Catalog.ReadHistories(ctx, filter, func(items []index.FeedItem, sessionCount int) error {
+		if err := b.addSessions(ctx, items); err != nil {
+			return err
+		}
 		progress.DoneCount += sessionCount
 		progress.TotalCount = max(progress.TotalCount, progress.DoneCount)
 		reportProgress(progress)
@@ -108,18 +114,30 @@ func (b *backtest) findNamed(protocolName, name string, actions ...rules.Action)
 }
 
 // addSessions takes all items of some sessions, in the order of time.
-func (b *backtest) addSessions(items []index.FeedItem) {
+func (b *backtest) addSessions(ctx context.Context, items []index.FeedItem) error {
+	var undecided []*session
 	sessions := map[record.SessionID]*session{}
 	for position := range items {
 		item := &items[position]
 		if sessions[item.SessionID] == nil {
-			sessions[item.SessionID] = &session{backtest: b, protocol: item.Session.GetMessageProtocol()}
+			sessions[item.SessionID] = &session{backtest: b, summary: item.Session, protocol: item.Session.GetMessageProtocol()}
 		}
-		sessions[item.SessionID].prepareItem(item)
+		current := sessions[item.SessionID]
+		if !current.isUndecided && current.needsReplay(item) {
+			current.isUndecided, undecided = true, append(undecided, current)
+		}
+		current.prepareItem(item)
 	}
+	err := b.replaySessions(ctx, undecided)
 	for position := range items {
 		sessions[items[position].SessionID].applyItem(&items[position])
 	}
+	for _, current := range undecided {
+		if current.isUndecided && !current.isEscalated && current.matcher.GetUnsupportedTrigger(b.set) != nil {
+			b.findNamed(current.protocol, rules.CauseUnsupported).UndecidedCount++
+		}
+	}
+	return err
 }
 
 // countHits counts the rules that command matches.

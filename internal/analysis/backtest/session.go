@@ -12,6 +12,7 @@ import (
 // session replays one recorded session under the tested rules.
 type session struct {
 	*backtest
+	summary  *index.Summary
 	protocol string
 	matcher  rules.Session
 	hits     []*Result
@@ -20,6 +21,8 @@ type session struct {
 	commands []*index.FeedItem
 	// hasRecordedEscalation and startsOnFullMachine describe the log, and isEscalated the replay.
 	hasRecordedEscalation, startsOnFullMachine, isEscalated bool
+	// isUndecided is true while the session lacks a verdict that it needs.
+	isUndecided bool
 	// causes maps an item to the recorded escalation that follows it whatever the rules on commands are.
 	causes map[*index.FeedItem]string
 }
@@ -43,11 +46,15 @@ func (s *session) prepareItem(item *index.FeedItem) {
 		if position := slices.IndexFunc(s.commands, func(command *index.FeedItem) bool { return command.Command == details.Command }); position >= 0 {
 			item = s.commands[position]
 		}
-		if s.causes == nil {
-			s.causes = map[*index.FeedItem]string{}
-		}
-		s.causes[item] = details.Rule
+		s.addCause(item, details.Rule)
 	}
+}
+
+func (s *session) addCause(item *index.FeedItem, cause string) {
+	if s.causes == nil {
+		s.causes = map[*index.FeedItem]string{}
+	}
+	s.causes[item] = cause
 }
 
 func (s *session) applyItem(item *index.FeedItem) {

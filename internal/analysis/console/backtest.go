@@ -37,7 +37,7 @@ func (s *server) runBacktest(response http.ResponseWriter, request *http.Request
 		// Both fail only if the client has left, which ends the request's context.
 		_, _ = sanitize.WriteDisplayJSON(response, line), http.NewResponseController(response).Flush()
 	}
-	results, err := backtest.Run(request.Context(), s.Index, request.URL.Query(), set, func(progress backtest.Progress) {
+	results, err := backtest.Run(request.Context(), backtest.Sources{Catalog: s.Index, OpenSession: s.OpenSession, Emulate: s.Emulate}, request.URL.Query(), set, func(progress backtest.Progress) {
 		line.Progress = progress
 		writeLine()
 	})

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"sync"
 
+	"decoysplice/internal/analysis/backtest"
 	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/analysis/sanitize"
 	"decoysplice/internal/analysis/view"
@@ -34,6 +35,8 @@ type Options struct {
 	Token       string
 	Index       *index.Catalog
 	OpenSession func(index.Summary) view.Session
+	// Emulate is as in backtest.Sources.
+	Emulate func(context.Context, []backtest.Replay) []backtest.Verdict
 	// CheckNodes returns the state of the nodes that it could determine.
 	CheckNodes func(context.Context) ([]Node, error)
 	// EscalateSession returns when the session is on a full machine, or with the cause of an abort.

@@ -71,6 +71,7 @@ interface BacktestResult {
   escalation_count: number;
   recorded_escalation_count: number;
   escalation_change: number;
+  undecided_count?: number;
   tag_count: number;
   limited_count: number;
   examples: { session: string; command: string }[];

@@ -15,11 +15,12 @@ function createResults(results, sessionCount) {
   /** @param {"escalation_count" | "recorded_escalation_count"} key */
   const sumCounts = (key) => results.reduce((sum, result) => sum + result[key], 0);
   const [recordedCount, escalationCount] = [sumCounts("recorded_escalation_count"), sumCounts("escalation_count")];
+  const undecidedCount = results.reduce((sum, result) => sum + (result.undecided_count ?? 0), 0);
   const headers = ["Rule", "Protocol", "Action", "Hits", "Sessions", "Tagged", "Limited", "Escalated", "Would escalate", "Change", "Examples"];
   return [
     createElement("h2", {}, `Of ${formatCount(sessionCount, "session")} with commands, ${recordedCount} escalated and ${escalationCount} would (${formatChange(escalationCount - recordedCount)}).`),
-    results.some(({ escalation_change }) => escalation_change < 0)
-      ? createElement("p", { class: "muted" }, "A command that a rule no longer matches still escalates if the emulator cannot answer it.") : "",
+    undecidedCount > 0
+      ? createElement("p", { class: "muted" }, `${formatCount(undecidedCount, "further session")} may escalate as unsupported input: no emulator could replay them.`) : "",
     createTable(headers, results.map((result) => [
       result.rule, result.protocol, result.action,
       ...[result.hit_count, result.session_count, result.tag_count, result.limited_count, result.recorded_escalation_count, result.escalation_count].map(String),
