@@ -106,7 +106,7 @@ func (b *backtest) replaySessions(ctx context.Context, sessions []*session) erro
 	return errors.Join(err, ctx.Err())
 }
 
-var errReplayIncomplete = errors.New("the session has a gap, or exceeds maxReplaySize")
+var errReplayIncomplete = errors.New("the session has a gap or a malformed message, or exceeds maxReplaySize")
 
 func readReplay(ctx context.Context, logged view.Session, summary index.Summary) (replay Replay, size int, err error) {
 	replay.Binding = protocol.Binding{
@@ -122,7 +122,9 @@ func readReplay(ctx context.Context, logged view.Session, summary index.Summary)
 			return nil
 		}
 		switch message, err := entry.DecodeMessage(); {
-		case err != nil || message.Has(protocol.OutOfBand) || message.IsStateMessage():
+		case err != nil:
+			return errReplayIncomplete
+		case message.Has(protocol.OutOfBand) || message.IsStateMessage():
 		case entry.Type == record.Input:
 			replay.Steps, size = append(replay.Steps, Step{Input: message, Sequence: entry.Sequence, ReplyCount: replyCount}), size+len(entry.Payload)
 		case EndsReply(message):

@@ -92,7 +92,7 @@ func Scan(ctx context.Context, source Source, id ID, index *Index, query Query, 
 	} else if len(selected) > 0 {
 		err := source.decodeSegment(id, func(decoder *decoder) error {
 			// The other holder of a stripe sends it. Small reads would be slow in the archive.
-			if index != nil && index.ArchiveDirectory == "" && !(query.ExcludeEven.IsEmpty() && query.ExcludeOdd.IsEmpty()) {
+			if isStriped := !query.ExcludeEven.IsEmpty() || !query.ExcludeOdd.IsEmpty(); isStriped && index != nil && index.ArchiveDirectory == "" {
 				listed := index.CollectBatches()
 				decoder.skipBatch = func(id record.BatchID) bool {
 					isSkipped := listed.Contains(id) && !query.selectsBatch(id)
