@@ -27,6 +27,7 @@ func (o *ownerLink) handleSilenceLocked() {
 		o.isSilent = false
 	case time.Since(o.requestTime) >= answerTimeout:
 		o.isSilent = true
+		m.abandonSegmentLocked(o.name) // Another owner may have been late too.
 	default:
 		o.isLate, m.needsAllOwners = true, true
 		o.silenceTimer.Reset(answerTimeout - time.Since(o.requestTime))
