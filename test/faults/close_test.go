@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/lab"
 )
 
@@ -43,6 +44,25 @@ func TestClosedSessionIsNotResumed(t *testing.T) {
 		t.Fatal("expected a takeover of exactly the 2 open sessions")
 	}
 	testenv.WaitUntil(t, "the log has closed the sessions", func() bool { return c.countEndedSessions() == len(clients) })
+}
+
+// The paused host keeps the reply due.
+func TestHalfClosedSessionSurvivesItsProxy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{Sessions: config.Sessions{FailoverTimeout: 5 * time.Minute, LeaseGracePeriod: 10 * time.Minute}})
+	full := c.startSilentClients(1)[1]
+	host := c.findHost(c.findSession(full).getOwner().Decoy)
+	testenv.RequireNoError(t, errors.Join(c.Pause(host.Name), full.sendCommand(recipient)))
+	sendFINs(t, []*client{full})
+	testenv.WaitUntil(t, "the FIN is acknowledged", func() bool {
+		return strings.Contains(c.runScript(lab.AttackerNamespace, "ss --tcp --numeric state fin-wait-2"), full.LocalAddr().String())
+	})
+	c.waitForCheckpoints(2)
+	testenv.RequireNoError(t, c.Kill("proxy-1"))
+	c.waitForLogLine("proxy-2", takeoverMessage)
+	testenv.RequireNoError(t, errors.Join(c.Resume(host.Name), full.readReply(recipient)))
+	requireFINs(t, []*client{full})
+	c.checkHistories(full)
 }
 
 func TestCloseWaitsForTheStandbyAndNotForTheLog(t *testing.T) {

@@ -220,6 +220,9 @@ func (c *Conn) readSocket(fd int, buffer []byte) (int, error) {
 	if c.unread.restoredSize > 0 {
 		return c.unread.takeRestored(buffer), nil
 	}
+	if c.unread.endsWithFIN {
+		return 0, nil
+	}
 	c.repairMutex.Lock()
 	length, err := netio.Read(fd, buffer)
 	c.repairMutex.Unlock()

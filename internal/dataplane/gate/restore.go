@@ -34,6 +34,7 @@ func (g *Gate) Restore(socket *net.TCPConn, state State, log Log) (_ *Conn, star
 	output := joinChunks(state.Output)
 	c.first, c.isSilenced = state.State, true
 	c.unread = unreadInput{chunks: state.Unread, skippedSize: state.SkippedSize, restoredSize: len(joinChunks(state.Unread)) - state.SkippedSize}
+	c.unread.endsWithFIN = state.HasPeerClosed
 	c.flow.firstSendSequence, c.flow.firstReceiveSequence, c.flow.isRestored = state.SendSequence+uint32(len(output)), state.ReceiveSequence, true
 	if err := errors.Join(socket.SetLinger(0), rawtcp.Control(c.raw, inlineUrgentData)); err != nil {
 		return nil, nil, err

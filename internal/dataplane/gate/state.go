@@ -8,7 +8,7 @@ import (
 	"decoysplice/internal/dataplane/rawtcp"
 )
 
-// ErrClosing reports a connection that either side has begun to close, or that is detached.
+// ErrClosing reports a connection that is closed or detached.
 var ErrClosing = errors.New("the connection is closing")
 
 // silencedFlags are dropped while another gate may continue a connection.
@@ -32,6 +32,8 @@ type unreadInput struct {
 	chunks []Chunk
 	// skippedSize is the part of the first chunk that was read.
 	skippedSize, restoredSize int
+	// endsWithFIN is set if the peer's FIN follows the restored bytes.
+	endsWithFIN bool
 }
 
 func (u *unreadInput) discardBytes(size int) {
@@ -56,6 +58,8 @@ type State struct {
 	SkippedSize int
 	// Output starts at SendSequence. The peer may have any part of it.
 	Output []Chunk
+	// HasPeerClosed is set if the peer's FIN precedes ReceiveSequence. A restored socket does not know of that.
+	HasPeerClosed bool
 }
 
 // CountUnacknowledged returns the number of written bytes that the peer has not acknowledged.
@@ -73,7 +77,7 @@ func (c *Conn) CountUnacknowledged() (count int, _ error) {
 func (c *Conn) CopyState(output []Chunk, outputOffset uint64, use func(State)) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isClosed || c.isComplete || c.isDetached.Load() {
+	if c.isClosed || c.isDetached.Load() {
 		return ErrClosing
 	}
 	if c.first.Time.IsZero() {
@@ -85,6 +89,9 @@ func (c *Conn) CopyState(output []Chunk, outputOffset uint64, use func(State)) e
 	state := State{State: c.first, Unread: c.unread.chunks, SkippedSize: c.unread.skippedSize, Output: output}
 	state.SendSequence += uint32(outputOffset)
 	state.ReceiveSequence += uint32(c.loggedCount)
+	if state.HasPeerClosed = c.isComplete || c.unread.endsWithFIN; c.isComplete {
+		state.ReceiveSequence++
+	}
 	use(state)
 	return nil
 }

@@ -105,6 +105,7 @@ func (a *restoredSession) installConversation() {
 	restored := &a.conversation
 	a.attacker, a.machine, a.policy.giveaways, a.plaintext.unmatched = restored.attacker, restored.machine, restored.giveaways, restored.plaintext
 	a.visit.slot, a.visit.isSlotPending = restored.visitSlot, restored.isSlotPending
+	a.hasInputEnded.Store(restored.hasInputEnded)
 	a.initializeOutbox(&a.outbox, a.attacker, a.handleQueued)
 	for _, saved := range restored.legs {
 		a.legs[saved.id] = &leg{id: saved.id, cancelOpen: func() {}}

@@ -62,6 +62,7 @@ type conversation struct {
 	visitSlot visit.Slot
 	// isSlotPending is that of visitState.
 	isSlotPending bool
+	hasInputEnded bool
 	// promotionEpoch is that of the machine's latest promotion, until its record is durable.
 	promotionEpoch uint32
 	legs           []savedLeg
@@ -223,6 +224,7 @@ func (r *relay) encodeCheckpointLocked(next *pendingCommit) error {
 		buffers.conversation, err = codec.Append(buffers.conversation[:0], &conversation{
 			attacker: r.attacker, giveaways: r.policy.giveaways, plaintext: r.plaintext.unmatched, visitSlot: r.visit.slot,
 			isSlotPending: r.visit.isSlotPending, promotionEpoch: r.promotionEpoch, legs: legs, machine: r.machine,
+			hasInputEnded: r.hasInputEnded.Load(),
 		})
 	})
 	if err != nil {

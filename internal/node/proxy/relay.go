@@ -58,6 +58,8 @@ type relay struct {
 	// closeReason is set once the machine has finished or has been abandoned.
 	closeReason string
 	drainTimer  *time.Timer
+	// hasInputEnded is set once the machine has the attacker's half-close.
+	hasInputEnded atomic.Bool
 	// isDrained is set once the last output has been written.
 	isDrained atomic.Bool
 	// handoffStartTime is zero unless an escalation awaits its outcome.
@@ -209,13 +211,14 @@ func (r *relay) advanceLocked(now time.Duration) (deadline time.Duration) {
 func (r *relay) readAttacker() {
 	defer r.recoverPanic()
 	defer r.parkReader()
-	for runSize := 0; ; {
+	for runSize := 0; !r.hasInputEnded.Load(); {
 		input, err := r.attacker.Read()
 		if errors.Is(err, gate.ErrDetached) {
 			return
 		}
 		if errors.Is(err, io.EOF) {
 			r.submitInput(protocol.Message{Kind: protocol.KindCloseWrite, Flags: protocol.Continue})
+			r.hasInputEnded.Store(true)
 			return
 		}
 		if err != nil {
