@@ -23,9 +23,7 @@ import (
 const (
 	// withheldInputWindow is the withheld size that the machine counts as sent, so that a commit can be large.
 	withheldInputWindow = 2 << 20
-	// cheapResumeTimeout is the wait for a decoy that a replay can replace. It may have been lost with its proxy's machine.
-	cheapResumeTimeout = 300 * time.Millisecond
-	resumeRetryDelay   = 100 * time.Millisecond
+	resumeRetryDelay    = 100 * time.Millisecond
 )
 
 var (
@@ -214,14 +212,14 @@ func (r *relay) resumeLegs(legs []savedLeg, hasTranscript bool) []resumedLeg {
 	return results
 }
 
-// resumeLease waits for a silent agent if isNeeded.
+// resumeLease waits for a silent agent or host if isNeeded. Otherwise a replay replaces the decoy, which may have been lost with its proxy's machine.
 func (r *relay) resumeLease(saved savedLeg, isNeeded bool) (*pool.Lease, error) {
-	position, timeout := saved.position, cheapResumeTimeout
-	if isNeeded {
-		timeout = r.settings.deployment.Sessions.LeaseGracePeriod
-	}
-	ctx, cancel := context.WithTimeout(r.socket.ctx, timeout)
+	position := saved.position
+	ctx, cancel := context.WithTimeout(r.socket.ctx, r.settings.deployment.Sessions.LeaseGracePeriod)
 	defer cancel()
+	if !isNeeded {
+		defer r.server.decoys.NotifyUnresponsive(position.token.Decoy, cancel)()
+	}
 	position.request.Binding = r.buildLegBinding(saved.id, position.request.Binding.IsReplacement)
 	request := r.addCallbacks(position.request)
 	request.Detachable = false

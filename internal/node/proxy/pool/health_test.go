@@ -100,3 +100,21 @@ func TestHostIsUnresponsiveFromTheFailoverTimeoutUntilItsAnswer(t *testing.T) {
 		}
 	})
 }
+
+// A busy host answers probes, however long its resumes take.
+func TestOnlyAnUnresponsiveHostEndsAWait(t *testing.T) {
+	for probeLatency, expected := range map[time.Duration]bool{time.Millisecond: false, 200 * time.Millisecond: false, time.Second: true} {
+		synctest.Test(t, func(t *testing.T) {
+			var p Pool
+			var isNotified atomic.Bool
+			health := newCountingHealth(probeLatency, 0)
+			health.failoverTimeout = 300 * time.Millisecond
+			p.healthByDecoy.Store(&map[string]*hostHealth{"cheap": health.hostHealth})
+			stop := p.NotifyUnresponsive("cheap", func() { isNotified.Store(true) })
+			time.Sleep(time.Minute)
+			if stop(); isNotified.Load() != expected || health.hasWatchers() {
+				t.Errorf("with probes of %s, the callback has run: %t, expected %t and no watcher", probeLatency, isNotified.Load(), expected)
+			}
+		})
+	}
+}

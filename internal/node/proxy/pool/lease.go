@@ -132,5 +132,6 @@ func (p *Pool) leaseNamedDecoy(ctx context.Context, request Request, openLeg fun
 	if err != nil {
 		return nil, fmt.Errorf("%w: decoy %s: %w", ErrUnavailable, target.Name, err)
 	}
+	lease.health.observeResponse()
 	return lease, nil
 }

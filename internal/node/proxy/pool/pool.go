@@ -218,6 +218,23 @@ func (p *Pool) IsUnresponsive(decoyName string) bool {
 	return health != nil && health.isUnresponsive.Load()
 }
 
+// NotifyUnresponsive probes the host of decoyName, and calls callback if IsUnresponsive holds before stop is called.
+func (p *Pool) NotifyUnresponsive(decoyName string, callback func()) (stop func()) {
+	health, watcher := (*p.healthByDecoy.Load())[decoyName], &Lease{tier: protocol.Cheap}
+	if health == nil {
+		return func() {}
+	}
+	check := func() {
+		if health.isUnresponsive.Load() {
+			callback()
+		}
+	}
+	health.addWatcher(watcher, check)
+	health.observeRequest()
+	check()
+	return func() { health.removeWatcher(watcher) }
+}
+
 // GetRoundTrip predicts Lease.GetRoundTrip for the next lease in tier.
 func (p *Pool) GetRoundTrip(tier protocol.Tier) time.Duration {
 	if health := p.latestHosts[tier].Load(); health != nil {
