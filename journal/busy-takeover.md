@@ -88,7 +88,7 @@ A state had 4 kB, of which followers were a third. Half of the rest of the cost 
 
 ## What remains
 
-- A session without a checkpoint is reset: in a TLS handshake, inside a compressed MySQL packet, with a CBC suite, half-closed or packet-spliced.
+- A session without a checkpoint is reset: in a TLS handshake, inside a compressed MySQL packet, or packet-spliced. [CBC suites and half-closes](takeover-goals.md) were added later.
 - A segment that reaches the former owner during a drain is lost, so the drain's p99 is still the client's retransmission timeout, 217 ms.
 - A trigger that went to a target just before the fault runs again on another slot. The first slot is discarded, but its connections to the sinkhole are logged.
 - A vote's reply can wait for new voters, and a speculative follower is replayed again.
