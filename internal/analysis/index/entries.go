@@ -36,7 +36,7 @@ func (s *sessionState) getMachine() uint64 {
 	if !s.Source.IsValid() {
 		return 0
 	}
-	return xxhash.Sum64(fmt.Appendln(nil, s.Source.Addr(), s.Target.Addr(), s.Protocol))
+	return xxhash.Sum64(fmt.Appendln(nil, s.Source.Addr(), s.Target.Addr(), s.GetMessageProtocol()))
 }
 
 func (s *sessionState) buildEntry() entry {

@@ -15,7 +15,8 @@ var slotProtocols = []string{"ssh", "postgres", "mysql"}
 // listenerLimit bounds the ports that a slot shows, and rangeListenerLimit those of one range.
 const listenerLimit, rangeListenerLimit = 32, 8
 
-// ListListeners returns the ports of address in ascending order, or nil if they have only one protocol.
+// ListListeners returns the ports of address in ascending order, or nil if they have only one protocol,
+// which its own decoys serve.
 func (d *Deployment) ListListeners(address netip.Addr) (listeners []protocol.Listener) {
 	for _, service := range d.Services {
 		if service.Addresses.Contains(address) {
@@ -24,7 +25,9 @@ func (d *Deployment) ListListeners(address netip.Addr) (listeners []protocol.Lis
 			}
 		}
 	}
-	if !slices.ContainsFunc(listeners, func(listener protocol.Listener) bool { return listener.Protocol != listeners[0].Protocol }) {
+	if !slices.ContainsFunc(listeners, func(listener protocol.Listener) bool {
+		return listener.Protocol != d.GetDecoyProtocol(listeners[0].Protocol)
+	}) {
 		return nil
 	}
 	slices.SortFunc(listeners, func(a, b protocol.Listener) int { return cmp.Compare(a.Port, b.Port) })

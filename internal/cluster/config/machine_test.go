@@ -21,6 +21,10 @@ func TestOnlyAnAddressWithSeveralProtocolsHasListeners(t *testing.T) {
 	if listeners := deployment.ListListeners(second); !slices.Equal(listeners, expected) {
 		t.Errorf("%s has the listeners %v, expected %v", second, listeners, expected)
 	}
+	deployment.Services[0].Ports = Ports{{First: 23, Last: 24}: "telnet"}
+	if listeners := deployment.ListListeners(first); !slices.Equal(listeners, []protocol.Listener{{Port: 23, Protocol: "telnet"}, {Port: 24, Protocol: "telnet"}}) {
+		t.Errorf("%s has the listeners %v, expected those of Telnet", first, listeners)
+	}
 	if names := deployment.ListSlotProtocols(expected); !slices.Equal(names, []string{"ssh", "postgres"}) {
 		t.Errorf("the slot has the protocols %q, expected ssh and postgres", names)
 	}

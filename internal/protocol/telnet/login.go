@@ -151,11 +151,13 @@ func (d *loginDialog) runAttempt() (user string, isValid bool, err error) {
 		return "", false, err
 	}
 	start := time.Now()
-	user, d.user = d.user, ""
-	if user != "" {
-		_, isValid = shell.CheckPassword(d.host, user, password)
+	// login reads C strings, and some bots send their terminators.
+	user, _, _ = strings.Cut(d.user, "\x00")
+	if checked, _, _ := strings.Cut(password, "\x00"); user != "" {
+		_, isValid = shell.CheckPassword(d.host, user, checked)
 	}
-	d.host.Record(event.Login{Method: "password", User: user, Credential: password, Success: isValid})
+	d.host.Record(event.Login{Method: "password", User: d.user, Credential: password, Success: isValid})
+	d.user = ""
 	d.sendText("\r\n")
 	if err := d.flushOutput(); err != nil {
 		return "", false, err

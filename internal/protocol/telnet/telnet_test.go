@@ -167,6 +167,13 @@ func TestRefusingClientGetsNoEcho(t *testing.T) {
 	}, refusingClient, []step{{"rox\x7fot\r\x00", "Password: "}, {"secret\n", "\r\n"}})
 }
 
+func TestCredentialsEndAtANul(t *testing.T) {
+	runSession(t, func(s *session) {
+		s.expectEvents(event.Login{Method: "password", User: "root\x00", Credential: "secret\x00", Success: true},
+			event.ChannelSetup{Terminal: &event.TerminalSize{Width: 80, Height: 24}})
+	}, botClient, []step{{"root\x00\r\n", "root^@\r\nPassword: "}, {"secret\x00\r\n", "\r\n"}})
+}
+
 func TestLoginEndsAfterFiveFailures(t *testing.T) {
 	failure := []step{{"root\r\n", "root\r\nPassword: "}, {"x\r\n", "\r\n\r\nLogin incorrect\r\n" + loginPrompt}}
 	runSession(t, func(s *session) {
