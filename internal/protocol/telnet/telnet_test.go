@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -79,10 +80,21 @@ func newHost() *protocoltest.Host {
 // recordingSocket keeps what the server writes.
 type recordingSocket struct {
 	net.Conn
+	mutex   sync.Mutex
 	written bytes.Buffer
 }
 
-func (s *recordingSocket) Write(data []byte) (int, error) { return s.written.Write(data) }
+func (s *recordingSocket) Write(data []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.written.Write(data)
+}
+
+func (s *recordingSocket) takeWritten() string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return string(s.written.Next(s.written.Len()))
+}
 
 // session is a server within a synctest bubble.
 type session struct {
@@ -125,7 +137,7 @@ func (s *session) runSteps(steps ...step) {
 			testenv.RequireNoError(s.t, err)
 		}
 		synctest.Wait()
-		if actual := string(s.socket.written.Next(1 << 20)); actual != next.expected {
+		if actual := s.socket.takeWritten(); actual != next.expected {
 			s.t.Fatalf("the reply to %q is\n%q, expected\n%q", next.input, actual, next.expected)
 		}
 	}
