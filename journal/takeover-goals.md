@@ -38,7 +38,7 @@ Each SMTP session sent a command every 500 ms, and had a primary and a spare emu
 | Resumes time out after 300 ms | 6,000 | 0.75 s | 1.22 s | 1.35 s, and 1 session over 5 s |
 | The same, on the saturated cores | 6,000 | 2.08 s | 2.53 s, and 38 over 5 s | 1.99 s |
 | Resumes end for an unresponsive host | 6,000 | 1.10 s | **1.63 s** | 1.25 s, and 4 over 5 s |
-LASTROW
+| The same | 8,000 | 0.81 s | 1.41 s | 1.23 s |
 
 These are the p99 of each session's longest stall. On the saturated cores, up to 398 resumes timed out although their hosts were healthy, and each became a replay.
 A lost proxy's spares keep their leases for 10 s, and the successor opens its own, so 6,000 leases were exhausted. A session that needs a replay then waits for that expiry.
