@@ -226,8 +226,8 @@ func (o Options) validateTiers() error {
 
 func (o Options) listProtocols() []string { return slices.Sorted(maps.Keys(o.CheapCounts)) }
 
-// listDecoyProtocols returns the sorted protocols of the decoys that serve listProtocols.
-func (o Options) listDecoyProtocols() (names []string) {
+// ListDecoyProtocols returns the sorted protocols of the decoys that serve listProtocols.
+func (o Options) ListDecoyProtocols() (names []string) {
 	for name := range o.CheapCounts {
 		names = append(names, o.Attachment.getDecoyProtocol(name))
 	}

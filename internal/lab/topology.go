@@ -103,7 +103,7 @@ func planLab(options Options) (topology, config.Deployment) {
 		options: options,
 		topology: topology{
 			Version: topologyVersion, Real: options.Real, AllServices: options.AllServices, StartTimeout: options.StartTimeout,
-			Protocols: slices.DeleteFunc(options.listDecoyProtocols(), options.replacesFullMachines),
+			Protocols: slices.DeleteFunc(options.ListDecoyProtocols(), options.replacesFullMachines),
 			Hosts:     options.Hosts, HostTunnelPort: options.HostTunnelPort, HostTunnelVNI: 1 + rand.IntN(1<<24-1),
 		},
 		deployment: config.Deployment{

@@ -180,6 +180,8 @@ type Binding struct {
 	IsReplacement bool `json:"replacement,omitempty"`
 	// GrantsCredits is set if the reader of the connection answers NewCredit. Otherwise a decoy requests none.
 	GrantsCredits bool `json:"grants_credits,omitempty"`
+	// HidesFrontend is set if a decoy may be entered through its own server of Protocol. All then show such a connection.
+	HidesFrontend bool `json:"hides_frontend,omitempty"`
 	// HasExternalMachines is set if the session may be handed off to a machine that ignores Seed.
 	HasExternalMachines bool `json:"has_external_machines,omitempty"`
 	// OmitsPayloads is set if no visit stores the session's deltas, which then need no Delta.Payload.

@@ -24,10 +24,11 @@ func TestSSHHandoff(t *testing.T) {
 		"unsupported input escalates":    checkUnsupportedInput,
 		"a returning attacker":           checkReturningAttacker,
 	}
-	runWithEachServer(t, lab.Options{CheapCounts: map[string]int{"ssh": len(tests)}, ReturnTTL: time.Hour}, func(t *testing.T, c *cluster) {
+	runWithEachServer(t, lab.Options{CheapCounts: map[string]int{"ssh": len(tests), "telnet": 1}, ReturnTTL: time.Hour}, func(t *testing.T, c *cluster) {
 		for name, check := range tests {
 			t.Run(name, func(t *testing.T) { check(c.takeTarget(t, "ssh")) })
 		}
+		t.Run("a Telnet session keeps its environment", func(t *testing.T) { checkTelnetEnvironmentSurvives(c.takeTarget(t, "telnet")) })
 	})
 }
 

@@ -147,3 +147,18 @@ func checkConcurrentTelnetHandoffs(g *target) {
 		return len(handoffPattern.FindAll(g.RunCLI(g.t, "sessions", "list", "--json", "--limit", "1000"), -1)) == sessionCount
 	})
 }
+
+func checkTelnetEnvironmentSurvives(g *target) {
+	client := g.startPipedClient(protocolCases["telnet"].newCommand(g))
+	readLine := func(command string) string {
+		client.sendLine(command)
+		line, err := client.stdout.ReadString('\n')
+		testenv.RequireNoError(g.t, err)
+		return line
+	}
+	const listVariables = "echo $REMOTEHOST/$SSH_CONNECTION/$SSH_TTY"
+	before := readLine(listVariables)
+	g.expectSession("cheap", "none")
+	expectEqual(g.t, readLine("touch /tmp/a; chmod +x /tmp/a; factor 91"), "91: 7 13\n")
+	expectEqual(g.t, readLine(listVariables), before)
+}

@@ -4,11 +4,9 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -67,6 +65,6 @@ func computePersonaKey(t testing.TB, options lab.Options) string {
 	digest := sha256.New()
 	_, err = io.Copy(digest, executable)
 	testenv.RequireNoError(t, err)
-	fmt.Fprintln(digest, imagePath, imageInfo.ModTime().UnixNano(), string(bootID), runtime.NumCPU(), os.Geteuid(), options.Real, options.AllServices, slices.Sorted(maps.Keys(options.CheapCounts)))
+	fmt.Fprintln(digest, imagePath, imageInfo.ModTime().UnixNano(), string(bootID), runtime.NumCPU(), os.Geteuid(), options.Real, options.AllServices, options.ListDecoyProtocols())
 	return fmt.Sprintf("%.8x", digest.Sum(nil))
 }

@@ -18,6 +18,7 @@ import (
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
 )
 
 const (
@@ -196,7 +197,7 @@ func (b *externalBackend) prepareAndConnect(ctx context.Context, request link.Op
 }
 
 func (b *externalBackend) connectService(ctx context.Context, binding protocol.Binding, server protocol.Server) (protocol.Conn, error) {
-	port := cmp.Or(b.host.External.Services[binding.Protocol].Port, binding.Target.Port())
+	port := cmp.Or(b.host.External.Services[binding.Protocol].Port, shell.GetServerPort(binding))
 	dial := func(ctx context.Context) (net.Conn, error) { return b.dialPort(ctx, binding.Source, port) }
 	conn, err := dial(ctx)
 	if err != nil {

@@ -93,6 +93,7 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 	c := s.newConnection(ctx, current, socket, protocol.Binding{
 		SessionID: sessionID.String(), Protocol: protocolName, Frontend: frontend, Persona: personaName,
 		Source: source, Target: target, StartTime: time.Now(), Seed: rand.Uint64(), GrantsCredits: true,
+		HidesFrontend:       frontend != "" && current.hasSSHServers[personaName],
 		HasExternalMachines: current.hasExternalMachines(personaName, protocolName), OmitsPayloads: current.deployment.ReturnTTL == 0,
 	}, s.capture.OpenStream(sessionID))
 	c.probe = probe

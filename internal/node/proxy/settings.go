@@ -15,6 +15,7 @@ import (
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/adapters"
 	"decoysplice/internal/protocol/generic"
+	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/verify"
 	"decoysplice/internal/session/pace"
 )
@@ -34,8 +35,8 @@ type settings struct {
 	wholeExternalHosts []config.DecoyHost
 	// nodes is keyed by name.
 	nodes map[string]config.Node
-	// hasRawDecoys is keyed by persona.
-	hasRawDecoys map[string]bool
+	// hasRawDecoys and hasSSHServers are keyed by persona. The latter is for decoys with an sshd of their own.
+	hasRawDecoys, hasSSHServers map[string]bool
 	// readOnlyPatterns has the generic protocols with a read_only setting.
 	readOnlyPatterns map[string]*regexp.Regexp
 	// slotSupport has the results of servesInOneSlot.
@@ -54,7 +55,7 @@ func loadSettings(state control.State, previous *settings) (*settings, error) {
 	deployment := state.Deployment
 	loaded := &settings{deployment: deployment, adapters: adapters.New(deployment.Protocols), profiles: map[string]profile{}}
 	loaded.allowsReservation, loaded.slotSupport = allowsReservation(deployment), &sync.Map{}
-	loaded.externalDecoys, loaded.hasRawDecoys = map[string]bool{}, map[string]bool{}
+	loaded.externalDecoys, loaded.hasRawDecoys, loaded.hasSSHServers = map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, host := range deployment.ListDecoyHosts() {
 		if host.External != nil && host.IsSingleSlot() {
 			loaded.wholeExternalHosts = append(loaded.wholeExternalHosts, host)
@@ -62,6 +63,9 @@ func loadSettings(state control.State, previous *settings) (*settings, error) {
 		for _, decoy := range host.Decoys {
 			if host.External != nil {
 				loaded.externalDecoys[decoy.Name] = true
+			}
+			if (host.External != nil || host.Real && decoy.Tier == protocol.Full) && host.ServesProtocol(decoy, shell.Protocol) {
+				loaded.hasSSHServers[decoy.Persona] = true
 			}
 			if decoy.Tier == protocol.Cheap && host.External != nil && host.ServesProtocol(decoy, generic.RawName) {
 				loaded.hasRawDecoys[decoy.Persona] = true

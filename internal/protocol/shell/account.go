@@ -23,16 +23,25 @@ func IsAddedUser(p *persona.Persona, user string) bool {
 		p.Services[Protocol]["authorized_keys."+user] == ""
 }
 
+// GetServerPort returns the port on which a decoy's own server would take the session.
+func GetServerPort(binding protocol.Binding) uint16 {
+	const sshPort = 22
+	if binding.Protocol == Protocol && binding.Frontend != "" {
+		return sshPort
+	}
+	return binding.Target.Port()
+}
+
 // ListConnectionVariables returns the NAME=value pairs by which sshd, or else telnetd and login, describe
-// a connection. terminalPath is empty without a terminal. An external machine is always entered through its sshd.
+// a connection. terminalPath is empty without a terminal.
 func ListConnectionVariables(binding protocol.Binding, terminalPath string) []string {
 	source, target := binding.Source.Addr().Unmap(), binding.Target.Addr().Unmap()
-	if binding.Frontend != "" && !binding.HasExternalMachines {
+	if binding.Frontend != "" && !binding.HidesFrontend {
 		return []string{"REMOTEHOST=" + source.String(), "HUSHLOGIN=FALSE", "MAIL=/var/mail/" + binding.Login.User}
 	}
 	pairs := []string{
-		fmt.Sprintf("SSH_CLIENT=%s %d %d", source, binding.Source.Port(), binding.Target.Port()),
-		fmt.Sprintf("SSH_CONNECTION=%s %d %s %d", source, binding.Source.Port(), target, binding.Target.Port()),
+		fmt.Sprintf("SSH_CLIENT=%s %d %d", source, binding.Source.Port(), GetServerPort(binding)),
+		fmt.Sprintf("SSH_CONNECTION=%s %d %s %d", source, binding.Source.Port(), target, GetServerPort(binding)),
 	}
 	if terminalPath != "" {
 		pairs = append(pairs, "SSH_TTY="+terminalPath)
