@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	random "math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -44,6 +45,8 @@ type peakLoad struct {
 	writer *writer.Writer
 	index  *Index
 	tasks  sync.WaitGroup
+	// seed makes the sessions differ from those of other cells.
+	seed uint64
 	// isProbing times a sample of records, from their scheduled time until a search finds them.
 	isProbing bool
 
@@ -106,6 +109,7 @@ func getCPUTime(b *testing.B) time.Duration {
 
 func (l *peakLoad) writeTraffic(megabytesPerSecond int) {
 	g := newGenerator()
+	g.random = random.New(random.NewPCG(1, 2+l.seed))
 	l.scheduleTasks(peakSessionInterval, func(index int, dueTime time.Time) {
 		activities := g.generateSession(dueTime)
 		l.tasks.Go(func() { l.writeSession(activities) })
