@@ -153,3 +153,17 @@ func TestVisitsAgreeWithAScan(t *testing.T) {
 		}
 	}
 }
+
+func TestVisitSpansTheProtocolsOfOneMachine(t *testing.T) {
+	var activities []Activity
+	for position, connect := range []event.Connect{
+		{Protocol: "ssh", VisitProtocol: "ssh"}, {Protocol: "postgres", VisitProtocol: "ssh"}, {Protocol: "telnet", DecoyProtocol: "ssh"}, {Protocol: "smtp"},
+	} {
+		connect.Source, connect.Target = netip.MustParseAddrPort("198.18.0.1:1"), netip.MustParseAddrPort("203.0.113.1:1")
+		activities = append(activities, Activity{SessionID: record.SessionID{1, 15: byte(position)}, Sequence: 1, Event: connect})
+	}
+	found := searchIndex(t, indexActivities(t, activities), "visit="+activities[1].SessionID.String(), Page{Limit: 9})
+	if len(found) != 3 || found[2].Protocol != "telnet" {
+		t.Fatalf("the visit is %+v, expected all sessions but that of SMTP", found)
+	}
+}

@@ -2,11 +2,13 @@ package index
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -26,6 +28,7 @@ import (
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rpc"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/shell"
@@ -284,6 +287,23 @@ func TestFeedOfCellsHasEachItemOnce(t *testing.T) {
 	slices.Sort(actual)
 	if slices.Sort(expected); !slices.Equal(actual, expected) {
 		t.Fatalf("the feed has %d items, of which %d differ, expected %d", len(actual), len(slices.Compact(slices.Clone(actual))), len(expected))
+	}
+}
+
+func TestIndexerThatHangsInAQueryIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := startIndexedCells(t)
+	c.writeSessions(10)
+	waitForUpdate(t, c.newCatalog(pki.RoleAnalyst, c.indexers...))
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", c.Authority.Issue("hung", pki.RoleIndexer).ServerConfig(clientRoles...))
+	testenv.RequireNoError(t, err)
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", func(http.ResponseWriter, *http.Request) { <-t.Context().Done() })
+	go func() { _ = rpc.Serve(t.Context(), listener, mux) }()
+	hung := &testIndexer{Indexer: config.Indexer{Node: config.Node{Cell: "east", Address: netip.MustParseAddrPort(listener.Addr().String())}}}
+	count, _, err := c.newCatalog(pki.RoleAnalyst, hung, c.indexers[0], c.indexers[2]).CountSessions(t.Context(), Filter{}, record.SessionID{})
+	if err != nil || count != 10 {
+		t.Fatalf("the count is %d with error %v, expected 10", count, err)
 	}
 }
 

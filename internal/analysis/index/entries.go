@@ -36,7 +36,7 @@ func (s *sessionState) getMachine() uint64 {
 	if !s.Source.IsValid() {
 		return 0
 	}
-	return xxhash.Sum64(fmt.Appendln(nil, s.Source.Addr(), s.Target.Addr(), s.GetMessageProtocol()))
+	return xxhash.Sum64(fmt.Appendln(nil, s.Source.Addr(), s.Target.Addr(), cmp.Or(s.VisitProtocol, s.GetMessageProtocol())))
 }
 
 func (s *sessionState) buildEntry() entry {

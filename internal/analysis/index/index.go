@@ -34,7 +34,9 @@ const (
 	version      = "v8"
 	databaseName = "index-" + version + ".sqlite"
 	// pragmas let a power loss undo the last transactions, together with their cursor.
-	pragmas = "_pragma=busy_timeout(120000)&_pragma=page_size(8192)&_pragma=journal_mode(wal)&_pragma=synchronous(normal)&_pragma=cache_size(-32768)"
+	pragmas = "_pragma=busy_timeout(120000)&_pragma=page_size(8192)&_pragma=journal_mode(wal)&_pragma=synchronous(normal)"
+	// cacheSizeKiB is that of a connection.
+	cacheSizeKiB = 32 << 10
 	// maxConnectionCount bounds concurrent queries and their caches.
 	maxConnectionCount = maxStripeCount + 8
 	// warningLag is the delay behind the log from which Freshness has a Warning.
@@ -127,7 +129,7 @@ func (x *Index) openFiles() (err error) {
 }
 
 func openDatabase(path string) (*sql.DB, error) {
-	location := url.URL{Scheme: "file", OmitHost: true, Path: path, RawQuery: pragmas}
+	location := url.URL{Scheme: "file", OmitHost: true, Path: path, RawQuery: fmt.Sprintf("%s&_pragma=cache_size(-%d)", pragmas, cacheSizeKiB)}
 	database, err := driver.Open(location.String(), registerFunctions)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"sync"
 
@@ -84,12 +85,19 @@ func defineScan[Request, Response any](name string, answer func(*transaction, Re
 				defer func() { <-x.stripeSlots }()
 				return x.runRead(ctx, func(t *transaction) {
 					t.stripe = stripe{index: uint64(index), count: uint64(len(responses))}
+					// A scan reads each page once, so all stripes together need no more cache than one connection.
+					t.setCacheSize(cacheSizeKiB / len(responses))
 					responses[index] = answer(t, request)
 				})
 			})
 		}
 		return responses, stripes.Wait()
 	})
+}
+
+func (t *transaction) setCacheSize(sizeKiB int) {
+	_, err := t.tx.Exec(fmt.Sprintf(`PRAGMA cache_size = -%d`, sizeKiB))
+	t.checkError(err)
 }
 
 func getStripeLimit() int { return min(runtime.GOMAXPROCS(0), maxStripeCount) }

@@ -78,6 +78,8 @@ type sessionState struct {
 	RejectionSequence uint64 `json:"rejection_sequence,omitempty"`
 	CommandSequence   uint64 `json:"command_sequence,omitempty"`
 	AbortSequence     uint64 `json:"abort_sequence,omitempty"`
+	// VisitProtocol is that of event.Connect.
+	VisitProtocol string `json:"visit_protocol,omitempty"`
 	// HighestSequence stores Summary.LastSequence.
 	HighestSequence uint64 `json:"last_sequence,omitempty"`
 	// HoldStarts and HoldEnds have the ascending times of the escalations and of their outcomes.
@@ -178,7 +180,7 @@ func (s *sessionState) applyEvent(activity Activity) (terms []term) {
 	switch details := activity.Event.(type) {
 	case event.Connect:
 		s.Protocol, s.Persona, s.Proxy = details.Protocol, details.Persona, cmp.Or(s.Proxy, details.Proxy)
-		s.DecoyProtocol = details.DecoyProtocol
+		s.DecoyProtocol, s.VisitProtocol = details.DecoyProtocol, details.VisitProtocol
 		s.Source, s.Target, s.StartTime = details.Source, details.Target, activity.Time
 		terms = append(listAddressTerms(termSource, s.Source.Addr()), listAddressTerms(termTarget, s.Target.Addr())...)
 		terms = append(terms, newTerm(termProtocol, strings.ToLower(s.Protocol)), newTerm(termPort, strconv.Itoa(int(s.Target.Port()))))

@@ -66,7 +66,10 @@ func (x *Index) runRead(ctx context.Context, action func(*transaction)) error {
 
 // runWrite excludes the writers of all processes while action runs.
 func (x *Index) runWrite(ctx context.Context, action func(*transaction)) error {
-	return x.runTransaction(ctx, &sql.TxOptions{Isolation: sql.LevelSerializable}, action)
+	return x.runTransaction(ctx, &sql.TxOptions{Isolation: sql.LevelSerializable}, func(t *transaction) {
+		t.setCacheSize(cacheSizeKiB) // A scan may have lowered it.
+		action(t)
+	})
 }
 
 func (x *Index) runTransaction(ctx context.Context, options *sql.TxOptions, action func(*transaction)) error {

@@ -98,6 +98,9 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 	}, s.capture.OpenStream(sessionID))
 	c.probe = probe
 	s.metrics.sessions.Increment(connect.Protocol)
+	if c.visit.listeners = current.deployment.ListListeners(target.Addr()); c.visit.listeners != nil {
+		connect.VisitProtocol = c.selectCommonProtocol(current.deployment.ListSlotProtocols(c.visit.listeners))
+	}
 	c.Record(connect)
 	c.closeLog(c.runSession(ctx, socket))
 }

@@ -25,7 +25,9 @@ const slotListDelay = 2 * time.Second
 // visitState connects a session to its visit. Once the relay exists, its mutex
 // guards the fields that are neither atomic nor immutable.
 type visitState struct {
-	member *visit.Member // nil if the connection is its own visit
+	// listeners holds those of the target address of a new connection, if it has several protocols.
+	listeners []protocol.Listener
+	member    *visit.Member // nil if the connection is its own visit
 	// commonProtocol names the visit of the address's slot, if that is another protocol. member is then nil until
 	// joinCommonVisit. protocolMember is in the visit of the session's own protocol, which keeps its password guesses.
 	commonProtocol string

@@ -24,7 +24,7 @@ func (s *settings) servesInOneSlot(personaName string, protocolNames []string) b
 // protocol shares a slot with some of those, it also chooses their common visit.
 func (c *connection) bindListeners() {
 	b := &c.binding
-	listeners := c.settings.deployment.ListListeners(b.Target.Addr())
+	listeners := c.visit.listeners
 	if listeners == nil {
 		return
 	}
@@ -33,14 +33,22 @@ func (c *connection) bindListeners() {
 		return
 	}
 	b.Listeners, b.Kernel = listeners, protocol.FindKernel(c.Persona(), "ssh")
-	switch {
-	case len(names) == 1 || !c.sharesMachine() || !c.settings.servesInOneSlot(b.Persona, names):
-	case names[0] == b.Protocol:
+	switch common := c.selectCommonProtocol(names); common {
+	case "":
+	case b.Protocol:
 		b.VisitProtocol = b.Protocol
 	default:
-		c.visit.commonProtocol = names[0]
+		c.visit.commonProtocol = common
 		c.visit.protocolMember = c.server.visits.Join(*b, func(*visit.Member) {})
 	}
+}
+
+// selectCommonProtocol takes the protocols of the address's slot. It returns "" unless they share the session's visit.
+func (c *connection) selectCommonProtocol(names []string) string {
+	if len(names) < 2 || !slices.Contains(names, c.binding.Protocol) || !c.sharesMachine() || !c.settings.servesInOneSlot(c.binding.Persona, names) {
+		return ""
+	}
+	return names[0]
 }
 
 // joinCommonVisit precedes the first use of visitState.member. A visit that began before the

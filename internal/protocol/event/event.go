@@ -18,7 +18,9 @@ type Event interface {
 type Connect struct {
 	Protocol string `json:"protocol"`
 	// DecoyProtocol is the protocol of the session's messages, if that is another.
-	DecoyProtocol string         `json:"decoy_protocol,omitempty"`
+	DecoyProtocol string `json:"decoy_protocol,omitempty"`
+	// VisitProtocol names the visit that the protocols of the target address share, if they do.
+	VisitProtocol string         `json:"visit_protocol,omitempty"`
 	Persona       string         `json:"persona"`
 	Proxy         string         `json:"proxy"`
 	Source        netip.AddrPort `json:"source"`
