@@ -170,6 +170,9 @@ func (l *leaseTable) freeCapacityLocked(requester *slot, request link.OpenReques
 	if isBelowLimit && len(member.slots) < member.getRetentionLimitLocked() && !member.isExhaustedLocked() {
 		return nil
 	}
+	if requester.state == slotSpeculative && isBelowLimit && member.suspendOldestVisitLocked() {
+		return nil
+	}
 	var victim *slot
 	if requester.state != slotSpeculative {
 		victim = findVictimLocked(requester, []*decoyState{member}, func(other *slot) bool {
@@ -206,9 +209,7 @@ func (l *leaseTable) evictSlotLocked(victim *slot) {
 		l.resetSlotLocked(victim)
 		return
 	}
-	victim.setSuspendedLocked(true)
-	victim.staleCount = victim.unansweredCount
-	victim.requestSuspensionLocked()
+	victim.suspendSlotLocked()
 }
 
 // resetSlotLocked ends a claimed lease with io.EOF, so that its session closes

@@ -14,9 +14,34 @@ func (s *slot) maySuspend() bool { return !s.hasFailedSuspension && s.isSuspensi
 func (s *slot) isSuspensionAllowed() bool { return s.state == slotIdle && s.isWorthSuspending() }
 
 // isWorthSuspending reports whether the slot may hold writes, and its host can take another archive.
-func (s *slot) isWorthSuspending() bool {
-	host := s.decoy.host
-	return !s.isReplaceable && host.canSuspend && len(host.suspendedSlots) < suspendedSlotLimit
+func (s *slot) isWorthSuspending() bool { return !s.isReplaceable && s.decoy.host.acceptsSuspension() }
+
+func (h *hostState) acceptsSuspension() bool {
+	return h.canSuspend && len(h.suspendedSlots) < suspendedSlotLimit
+}
+
+// suspendOldestVisitLocked frees capacity for speculation, which must not reset a visit or shut one
+// down. It therefore also suspends a visit without writes, and skips a slot whose suspension has failed.
+func (d *decoyState) suspendOldestVisitLocked() (isSuspended bool) {
+	if !d.host.acceptsSuspension() {
+		return false
+	}
+	var oldest *slot
+	for other := range d.sampleSlots {
+		if other.state == slotIdle && !other.hasFailedSuspension && (oldest == nil || other.activityTime.Load() < oldest.activityTime.Load()) {
+			oldest = other
+		}
+	}
+	if oldest != nil {
+		oldest.suspendSlotLocked()
+	}
+	return oldest != nil
+}
+
+func (s *slot) suspendSlotLocked() {
+	s.setSuspendedLocked(true)
+	s.staleCount = s.unansweredCount
+	s.requestSuspensionLocked()
 }
 
 // setSuspendedLocked moves an idle slot out of the capacity of its decoy, or back.
@@ -61,7 +86,7 @@ func (l *leaseTable) undoSuspension(host *hostState, id uint64) {
 	default:
 		target.hasFailedSuspension = true
 		target.setSuspendedLocked(false)
-		if len(target.decoy.slots) > target.decoy.getRetentionLimitLocked() {
+		if len(target.decoy.slots) > target.decoy.getRetentionLimitLocked() && !target.decoy.suspendOldestVisitLocked() {
 			l.evictUnconnectedSlotLocked(target)
 		}
 	}

@@ -170,3 +170,41 @@ func TestLateFailureOfAnEarlierSuspensionKeepsTheSlot(t *testing.T) {
 		})
 	}
 }
+
+func TestSpeculationContinuesAtTheRetentionLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sessionLimit, programCount = 4, 3
+		l := newReadyLeaseTable(sessionLimit, nil)
+		host, requests, hasProgram := l.hosts[0], make(chan uint64, 8), map[uint64]bool{}
+		host.requestSuspension = func(frameType link.FrameType, id uint64) {
+			if requests <- id; frameType != link.FrameSuspend {
+				t.Errorf("the host was sent %v, expected FrameSuspend", frameType)
+			}
+		}
+		l.setUtilization(host, link.Utilization{CanSuspend: true, CanShutDown: true, HasSpareResources: true})
+		var slots []*slot
+		for index := range 3 * retentionFactor * sessionLimit {
+			request := newRequest(index)
+			request.Speculative = true
+			held := grantLease(t, l, request)
+			l.retainSlot(held)
+			l.releaseLease(held)
+			slots, hasProgram[held.slot.id] = append(slots, held.slot), index < programCount
+			held.slot.isReplaceable = index%2 == 1
+			for time.Sleep(time.Millisecond); len(requests) > 0; synctest.Wait() {
+				if id := <-requests; hasProgram[id] {
+					l.undoSuspension(host, id)
+				}
+			}
+		}
+		for index, target := range slots {
+			expected := index >= programCount && index < len(slots)-retentionFactor*sessionLimit+programCount
+			if target.ctx.Err() != nil || target.isSuspended != expected {
+				t.Errorf("slot %d has the error %v and isSuspended %t, expected nil and %t", index, target.ctx.Err(), target.isSuspended, expected)
+			}
+		}
+		if count := countSpeculativeGrants(t, l); count != sessionLimit {
+			t.Errorf("%d speculative opens were granted, expected %d", count, sessionLimit)
+		}
+	})
+}
