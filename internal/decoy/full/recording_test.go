@@ -238,3 +238,24 @@ func TestRealOpenSSHReportsOnlyTheProgramsOfItsSessions(t *testing.T) {
 		t.Errorf("the reports are %q, expected %q", reports, expected)
 	}
 }
+
+// BenchmarkRecordedProgram reports the time of one program of a script.
+func BenchmarkRecordedProgram(b *testing.B) {
+	const programCount = 20
+	discardEvents := func(string) audit.Destination {
+		return audit.Destination{Report: func(event.Activity) bool { return true }}
+	}
+	for name, newDestination := range map[string]func(string) audit.Destination{"off": nil, "on": discardEvents} {
+		b.Run(name, func(b *testing.B) {
+			binding := newBinding("ssh", "root")
+			slot, err := startMachine(b, Options{Protocols: []string{"ssh"}, NewDestination: newDestination}).Acquire(b.Context(), binding)
+			testenv.RequireNoError(b, err)
+			defer slot.Close()
+			client := openShell(b, slot, binding)
+			for b.Loop() {
+				client.runCommand(strings.Repeat("expr 1 + 0;", programCount))
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*programCount), "µs/program")
+		})
+	}
+}
