@@ -201,7 +201,7 @@ func (h *harness) DrawLatency(protocol.Message) time.Duration                   
 func (h *harness) DrawVoteTimeout() (time.Duration, time.Duration)               { return testVoteTimeout, 0 }
 func (h *harness) IsOverloaded() bool                                            { return h.overloaded }
 func (h *harness) DrawLead(protocol.Message) time.Duration                       { return h.lead }
-func (h *harness) ObserveLead(LegID, protocol.Message, time.Duration)            {}
+func (h *harness) ObserveLead(LegID, protocol.Message, time.Duration, bool)      {}
 func (h *harness) ObserveOverrun(protocol.Message, time.Duration, time.Duration) {}
 
 func (h *harness) NeedsReservation() bool     { return h.needsReservation }

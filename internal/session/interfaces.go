@@ -62,7 +62,7 @@ type Effects interface {
 	// as the primary if isLive is set and otherwise in a replay.
 	ObserveLatency(id LegID, input protocol.Message, latency time.Duration, isLive bool)
 	// ObserveLead reports how long before the end of that reply its first text came.
-	ObserveLead(id LegID, input protocol.Message, lead time.Duration)
+	ObserveLead(id LegID, input protocol.Message, lead time.Duration, isLive bool)
 	// ObserveOverrun reports that a cheap decoy took actual to answer input,
 	// which is longer than the latency drawn for it.
 	ObserveOverrun(input protocol.Message, drawn, actual time.Duration)

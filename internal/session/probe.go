@@ -43,8 +43,9 @@ func (l *leg) finishProbe(now time.Duration, output protocol.Message) {
 	isLive := l.role == rolePrimary
 	if isLive {
 		probe.liveCount++
-	} else if probe.textTime > 0 {
-		l.effects.ObserveLead(l.id, probe.input, now-probe.textTime)
+	}
+	if probe.textTime > 0 {
+		l.effects.ObserveLead(l.id, probe.input, now-probe.textTime, isLive)
 	}
 	l.effects.ObserveLatency(l.id, probe.input, now-probe.sendTime, isLive)
 	probe.active, probe.input = false, protocol.Message{}

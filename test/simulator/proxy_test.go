@@ -295,7 +295,7 @@ func (p *proxy) Commit(commit event.Commit) {
 	p.log.notifyDurable(sequence, func() { p.reportEvent(func() { p.machine.HandleCommitDurable(commit.Epoch) }) })
 }
 
-func (p *proxy) ObserveLead(session.LegID, protocol.Message, time.Duration) {}
+func (p *proxy) ObserveLead(session.LegID, protocol.Message, time.Duration, bool) {}
 
 func (p *proxy) ObserveOverrun(protocol.Message, time.Duration, time.Duration) {}
 

@@ -148,9 +148,9 @@ func (e *effects) ObserveLatency(id session.LegID, input protocol.Message, laten
 	}
 }
 
-func (e *effects) ObserveLead(id session.LegID, input protocol.Message, lead time.Duration) {
+func (e *effects) ObserveLead(id session.LegID, input protocol.Message, lead time.Duration, isLive bool) {
 	if !e.legs[id].lease.IsDelayed() {
-		e.getPacing().ObserveLead(e.binding.Protocol, input, lead)
+		e.getPacing().ObserveLead(e.binding.Protocol, input, lead, isLive)
 	}
 }
 

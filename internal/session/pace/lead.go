@@ -15,15 +15,18 @@ type leadKey struct {
 	kind         protocol.Kind
 }
 
-// ObserveLead records that the text of the reply to input came lead before its end.
-func (m *Model) ObserveLead(protocolName string, input protocol.Message, lead time.Duration) {
+// ObserveLead records that the text of the reply to input came lead before its end. The link
+// may merge the parts of a replayed reply, so the leads with isLive take precedence.
+func (m *Model) ObserveLead(protocolName string, input protocol.Message, lead time.Duration, isLive bool) {
 	if lead > leadLimit {
 		return
 	}
 	class := key{protocolName, Classify(protocolName, input)}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if own := m.classes[class]; own != nil {
+	if own := m.classes[class]; own != nil && isLive {
+		own.liveLeads.addValue(float64(lead))
+	} else if own != nil {
 		own.leads.addValue(float64(lead))
 	}
 	recent := m.leads[leadKey{protocolName, input.Kind}]
@@ -36,8 +39,10 @@ func (m *Model) DrawLead(protocolName string, input protocol.Message) time.Durat
 	class := key{protocolName, Classify(protocolName, input)}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if own := m.classes[class]; own != nil && len(own.leads.values) >= resampleThreshold {
-		return time.Duration(own.leads.drawValue())
+	if own := m.classes[class]; own != nil {
+		if w := selectWindow(&own.liveLeads, &own.leads); w != nil {
+			return time.Duration(w.drawValue())
+		}
 	}
 	if recent, found := m.leads[leadKey{protocolName, input.Kind}]; found {
 		return time.Duration(recent.drawValue())

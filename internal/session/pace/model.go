@@ -27,6 +27,8 @@ const (
 	// ratioLimit bounds a drawn ratio. A larger one comes from a prediction that was
 	// far too low, and says nothing about another class.
 	ratioLimit = 10
+	// liveMargin covers what a replay does not wait for: a commit, and the recording of its programs.
+	liveMargin = 15 * time.Millisecond
 )
 
 type key struct{ protocolName, name string }
@@ -43,9 +45,9 @@ type Model struct {
 // classLatencies holds the recent latencies of one class. Replays overlap with
 // other work of their session and start in cold slots, so live ones take precedence.
 type classLatencies struct {
-	replayed, live window
-	leads          window
-	overruns       []overrun
+	replayed, live   window
+	leads, liveLeads window
+	overruns         []overrun
 }
 
 // New returns a model that starts from the latencies recorded in p.
@@ -87,10 +89,8 @@ func (m *Model) drawClass(protocolName, class string) time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if recent := m.classes[key{protocolName, class}]; recent != nil {
-		for _, w := range []*window{&recent.live, &recent.replayed} {
-			if len(w.values) >= resampleThreshold {
-				return recent.offsetOverrun(time.Duration(w.drawValue()))
-			}
+		if w := selectWindow(&recent.live, &recent.replayed); w != nil {
+			return recent.offsetOverrun(time.Duration(w.drawValue()))
 		}
 	}
 	if g := m.groups[key{protocolName, groupName}]; g != nil {
@@ -100,14 +100,14 @@ func (m *Model) drawClass(protocolName, class string) time.Duration {
 }
 
 // ObserveLive records the latency of input in a slot that an attacker controls.
-// It counts only within the range of verified replays of the same class, so that
+// It counts only up to liveMargin above the verified replays of the same class, so that
 // an attacker cannot make other sessions stall.
 func (m *Model) ObserveLive(protocolName string, input protocol.Message, latency time.Duration) {
 	class := Classify(protocolName, input)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	recent, value := m.classes[key{protocolName, class}], float64(latency)
-	if recent != nil && value >= slices.Min(recent.replayed.values)/2 && value <= slices.Max(recent.replayed.values) {
+	if recent != nil && value >= slices.Min(recent.replayed.values)/2 && value <= slices.Max(recent.replayed.values)+float64(liveMargin) {
 		recent.live.addValue(value)
 	}
 }
@@ -167,6 +167,16 @@ const windowSize = 256
 type window struct {
 	values      []float64
 	oldestIndex int
+}
+
+// selectWindow returns the first of candidates that has enough values to be resampled, or nil.
+func selectWindow(candidates ...*window) *window {
+	for _, w := range candidates {
+		if len(w.values) >= resampleThreshold {
+			return w
+		}
+	}
+	return nil
 }
 
 func (w *window) addValue(value float64) {

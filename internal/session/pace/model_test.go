@@ -192,3 +192,20 @@ func TestDrawsStayBoundedAfterErraticObservations(t *testing.T) {
 		t.Errorf("the longest draw is %s, expected at most %s", longest, LatencyLimit)
 	}
 }
+
+// A live command also waits for a commit and for its recording, so it is slower than each of a few replays.
+func TestLiveLatenciesAboveAllReplaysCount(t *testing.T) {
+	model, input := New(&persona.Persona{}), newExec("uname")
+	model.Observe("ssh", input, 5*time.Millisecond)
+	for range resampleThreshold {
+		model.ObserveLead("ssh", input, 0, false)
+		model.ObserveLead("ssh", input, time.Millisecond, true)
+		model.ObserveLive("ssh", input, 10*time.Millisecond)
+	}
+	for range 100 {
+		latency, lead := model.Draw("ssh", input), model.DrawLead("ssh", input)
+		if (latency-10*time.Millisecond).Abs() > time.Millisecond || (lead-time.Millisecond).Abs() > time.Millisecond/10 {
+			t.Fatalf("drew the latency %s and the lead %s, expected about 10ms and 1ms", latency, lead)
+		}
+	}
+}
