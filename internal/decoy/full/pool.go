@@ -12,8 +12,11 @@ import (
 )
 
 const (
-	// refillConcurrency bounds the CPU that refilling takes from live sessions.
-	refillConcurrency = 2
+	// The concurrency of refilling rises with the peak backlog, since a start mostly waits for the
+	// kernel. Its maximum bounds the CPU that refilling takes from live sessions.
+	minRefillConcurrency, maxRefillConcurrency = 2, 6
+	// maxGrowthFactor bounds the size that demand gives a pool, as a multiple of its reserve and spare slots.
+	maxGrowthFactor = 3
 	// refillDelay lets the handoff that took a slot finish, and another session return
 	// one, before a replacement starts.
 	refillDelay      = 100 * time.Millisecond
@@ -28,7 +31,7 @@ type poolSizes struct {
 	reserve int
 	// spare is kept besides, for speculation.
 	spare int
-	// limit bounds the growth through slots that are put back.
+	// limit bounds the growth through demand and through slots that are put back.
 	limit int
 }
 
@@ -44,8 +47,14 @@ type warmPool[Slot io.Closer] struct {
 	// ready has the slots that were never used first.
 	ready []Slot
 	// waiters are the speculative takers that found only the reserve, oldest first.
-	waiters       []chan startResult[Slot]
+	waiters []chan startResult[Slot]
+	// urgentWaiters are the takers that found no slot while their attacker waits, oldest first.
+	// startingCount is at least their number.
+	urgentWaiters []chan startResult[Slot]
 	startingCount int
+	// backlogCount counts the slots that were taken and are not yet replaced: the rate of demand
+	// times the latency of a refill. peakBacklogCount is its maximum, which each shrink halves.
+	backlogCount, peakBacklogCount int
 	// refillTimer is not nil while a refill is scheduled.
 	refillTimer *time.Timer
 	// minReadyCount is the minimum since the last shrink.
@@ -87,12 +96,24 @@ func (p *warmPool[Slot]) scheduleRefillLocked(delay time.Duration) {
 	}
 }
 
+// getTargetSizeLocked returns twice the peak backlog, within the bounds of p.sizes.
+func (p *warmPool[Slot]) getTargetSizeLocked() int {
+	minSize := p.sizes.reserve + p.sizes.spare
+	return max(minSize, min(2*p.peakBacklogCount, maxGrowthFactor*minSize, p.sizes.limit))
+}
+
+func (p *warmPool[Slot]) addBacklogLocked(delta int) {
+	p.backlogCount = min(max(p.backlogCount+delta, 0), p.getTargetSizeLocked())
+	p.peakBacklogCount = max(p.peakBacklogCount, p.backlogCount)
+}
+
 func (p *warmPool[Slot]) countMissingLocked() int {
-	return p.sizes.reserve + p.sizes.spare + len(p.waiters) - len(p.ready) - p.startingCount
+	return p.getTargetSizeLocked() + len(p.waiters) + len(p.urgentWaiters) - len(p.ready) - p.startingCount
 }
 
 func (p *warmPool[Slot]) refillLocked() {
-	for p.ctx.Err() == nil && p.startingCount < refillConcurrency && p.countMissingLocked() > 0 {
+	concurrency := min(max(p.peakBacklogCount/2, minRefillConcurrency), maxRefillConcurrency) + len(p.urgentWaiters)
+	for p.ctx.Err() == nil && p.startingCount < concurrency && p.countMissingLocked() > 0 {
 		p.startingCount++
 		p.workers.Go(p.addNewSlot)
 	}
@@ -105,6 +126,7 @@ func (p *warmPool[Slot]) addNewSlot() {
 	p.startingCount--
 	if err == nil {
 		p.ready = slices.Insert(p.ready, 0, slot)
+		p.addBacklogLocked(-1)
 		p.serveWaitersLocked()
 		p.refillLocked()
 		return
@@ -113,6 +135,10 @@ func (p *warmPool[Slot]) addNewSlot() {
 		waiter <- startResult[Slot]{err: err}
 	}
 	p.waiters = nil
+	if len(p.urgentWaiters) > 0 {
+		p.urgentWaiters[0] <- startResult[Slot]{err: err}
+		p.urgentWaiters = p.urgentWaiters[1:]
+	}
 	if p.ctx.Err() == nil {
 		slog.Error("cannot start a slot", "error", err)
 		p.scheduleRefillLocked(refillRetryDelay)
@@ -120,11 +146,20 @@ func (p *warmPool[Slot]) addNewSlot() {
 }
 
 func (p *warmPool[Slot]) serveWaitersLocked() {
+	for len(p.urgentWaiters) > 0 && len(p.ready) > 0 {
+		p.urgentWaiters[0] <- startResult[Slot]{slot: p.takeLocked(0)}
+		p.urgentWaiters = p.urgentWaiters[1:]
+	}
 	for len(p.waiters) > 0 && len(p.ready) > p.sizes.reserve {
 		waiter := p.waiters[0]
 		p.waiters = p.waiters[1:]
-		waiter <- startResult[Slot]{slot: p.removeLocked(len(p.ready) - 1)}
+		waiter <- startResult[Slot]{slot: p.takeLocked(len(p.ready) - 1)}
 	}
+}
+
+func (p *warmPool[Slot]) takeLocked(index int) Slot {
+	p.addBacklogLocked(1)
+	return p.removeLocked(index)
 }
 
 func (p *warmPool[Slot]) removeLocked(index int) Slot {
@@ -135,47 +170,47 @@ func (p *warmPool[Slot]) removeLocked(index int) Slot {
 	return slot
 }
 
-// take returns a slot for a session whose attacker waits. If none is ready, it starts one.
+// take returns a slot for a session whose attacker waits. If none is ready, it starts
+// one, and returns the first that any start or reset provides.
 func (p *warmPool[Slot]) take(ctx context.Context) (Slot, error) {
-	p.mutex.Lock()
-	if len(p.ready) == 0 {
-		p.mutex.Unlock()
-		return p.start(ctx)
-	}
-	defer p.mutex.Unlock()
-	return p.removeLocked(0), nil
+	result, _ := p.awaitSlot(ctx, &p.urgentWaiters, nil)
+	return result.slot, result.err
 }
 
 // takeSpare waits for a slot beyond the reserve. Once claimed is closed, it acts as take.
-func (p *warmPool[Slot]) takeSpare(ctx context.Context, claimed <-chan struct{}) (slot Slot, err error) {
+func (p *warmPool[Slot]) takeSpare(ctx context.Context, claimed <-chan struct{}) (Slot, error) {
+	if result, hasResult := p.awaitSlot(ctx, &p.waiters, claimed); hasResult {
+		return result.slot, result.err
+	}
+	return p.take(ctx)
+}
+
+// awaitSlot waits in queue, which is a field of p. It has no result if claimed is closed first.
+func (p *warmPool[Slot]) awaitSlot(ctx context.Context, queue *[]chan startResult[Slot], claimed <-chan struct{}) (result startResult[Slot], hasResult bool) {
 	waiter := make(chan startResult[Slot], 1)
 	p.mutex.Lock()
-	p.waiters = append(p.waiters, waiter)
+	*queue = append(*queue, waiter)
 	p.serveWaitersLocked()
-	if len(p.waiters) > 0 {
+	if len(*queue) > 0 {
 		p.refillLocked()
 	}
 	p.mutex.Unlock()
 	select {
-	case result := <-waiter:
-		return result.slot, result.err
+	case result = <-waiter:
+		return result, true
 	case <-claimed:
 	case <-ctx.Done():
-		err = ctx.Err()
+		result.err = ctx.Err()
 	case <-p.ctx.Done():
-		err = p.ctx.Err()
+		result.err = p.ctx.Err()
 	}
 	p.mutex.Lock()
-	p.waiters = slices.DeleteFunc(p.waiters, func(other chan startResult[Slot]) bool { return other == waiter })
+	*queue = slices.DeleteFunc(*queue, func(other chan startResult[Slot]) bool { return other == waiter })
 	p.mutex.Unlock()
 	if len(waiter) > 0 {
-		result := <-waiter
-		return result.slot, result.err
+		return <-waiter, true
 	}
-	if err != nil {
-		return slot, err
-	}
-	return p.take(ctx)
+	return result, result.err != nil
 }
 
 // putBack adds a slot that has been reset, or closes it if the pool is full or closed.
@@ -187,6 +222,7 @@ func (p *warmPool[Slot]) putBack(slot Slot) error {
 	}
 	defer p.mutex.Unlock()
 	p.ready = append(p.ready, slot)
+	p.addBacklogLocked(-1)
 	p.serveWaitersLocked()
 	return nil
 }
@@ -194,7 +230,8 @@ func (p *warmPool[Slot]) putBack(slot Slot) error {
 func (p *warmPool[Slot]) removeSurplus() (surplus []Slot) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for range (p.minReadyCount - p.sizes.reserve - p.sizes.spare + 1) / 2 {
+	p.peakBacklogCount = max(p.peakBacklogCount/2, p.backlogCount)
+	for range (p.minReadyCount - p.getTargetSizeLocked() + 1) / 2 {
 		surplus = append(surplus, p.removeLocked(len(p.ready)-1))
 	}
 	p.minReadyCount = len(p.ready)

@@ -109,3 +109,46 @@ func TestPoolKeepsResetSlotsUpToItsLimitAndShrinks(t *testing.T) {
 		expectLiveCount(t, liveCount, 3)
 	})
 }
+
+func TestPoolFollowsDemand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, liveCount, _ := startCountedPool(t, poolSizes{reserve: 8, spare: 4, limit: shellPoolLimit})
+		takeSlots := func(count int, interval time.Duration) (waitTime time.Duration) {
+			for range count {
+				startTime := time.Now()
+				slot, err := pool.take(t.Context())
+				testenv.RequireNoError(t, err)
+				waitTime += time.Since(startTime)
+				slot.Close()
+				time.Sleep(interval)
+			}
+			return waitTime
+		}
+		if waitTime := takeSlots(200, time.Second/4); waitTime != 0 {
+			t.Errorf("4 takes a second waited %s in all, expected 0", waitTime)
+		}
+		takeSlots(20, 0)
+		time.Sleep(shrinkInterval / 4)
+		if waitTime := takeSlots(20, 0); waitTime != 0 {
+			t.Errorf("a repeated burst waited %s in all, expected 0", waitTime)
+		}
+		time.Sleep(10 * shrinkInterval)
+		expectLiveCount(t, liveCount, 12)
+	})
+}
+
+func TestEmptyPoolServesTheFirstSlotThatStarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, _, _ := startCountedPool(t, poolSizes{reserve: 1})
+		_, err := pool.take(t.Context())
+		testenv.RequireNoError(t, err)
+		const remainingTime = 10 * time.Millisecond
+		time.Sleep(refillDelay + time.Second - remainingTime)
+		startTime := time.Now()
+		_, err = pool.take(t.Context())
+		testenv.RequireNoError(t, err)
+		if waitTime := time.Since(startTime); waitTime != remainingTime {
+			t.Errorf("the take waited %s, expected %s", waitTime, remainingTime)
+		}
+	})
+}

@@ -45,7 +45,7 @@ func TestMachineWithoutSandboxesRefusesSlotsUntilItRecovers(t *testing.T) {
 			}
 			testenv.RequireNoError(t, slot.Close())
 			// Each refill that began before the fault can hide one failure.
-			if failureCount > 1+refillConcurrency {
+			if failureCount > 1+minRefillConcurrency {
 				t.Fatalf("Acquire returned %d unusable slots while %s failed", failureCount, method)
 			}
 		}
