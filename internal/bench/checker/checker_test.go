@@ -204,6 +204,8 @@ func TestReplayComparison(t *testing.T) {
 		{command: "free -m", seen: "Mem:  3900   99", replayed: "Mem:  3900  100", expected: true},
 		{command: "free -m", seen: "Mem:  3900   99", replayed: "Mem:  3900"},
 		{command: "free -m", seen: "Mem:  3900   99", replayed: "Mem:  7800   99"},
+		{command: "ifconfig", seen: "mtu 1500\n RX packets 9  bytes 990 (990.0 B)", replayed: "mtu 1500\n RX packets 12  bytes 1320 (1.2 KiB)", expected: true},
+		{command: "ifconfig", seen: "mtu 1500\n RX packets 9  bytes 990 (990.0 B)", replayed: "mtu 9000\n RX packets 9  bytes 990 (990.0 B)"},
 		{command: "mktemp -d", seen: "/tmp/tmp.aaaaaaaaaa", replayed: "/tmp/tmp.bbbbbbbbbb", expected: true},
 		{command: "mktemp -d", seen: "/tmp/tmp.aaaaaaaaaa", replayed: "/var/tmp.bbbbbbbbbb"},
 		{earlier: "T=$(cat /proc/sys/kernel/random/uuid)", command: "echo $T", seen: firstUUID, replayed: secondUUID, expected: true},

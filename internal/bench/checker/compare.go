@@ -34,6 +34,7 @@ var volatileSources = []volatileSource{
 	{command: regexp.MustCompile(`/proc/cpuinfo|\blscpu\b`), value: `MHz\s*:\s+[\d.]+`},
 	{command: regexp.MustCompile(programStart + `ls\b[^;&|]* -\w*l`), value: dateWord + ` +\d+ \d\d:\d\d`},
 	{command: regexp.MustCompile(programStart + `(?:uptime|w)\b`), value: `up .*?, +\d+ user|\?|` + gaugeValue},
+	{command: regexp.MustCompile(programStart + `ifconfig\b`), value: `packets \d+ +bytes \d+ \([\d.]+ \w+\)`},
 	{command: regexp.MustCompile(programStart + `ps\b`), value: `\b[RSD][s+]*|` + gaugeValue, isIdentifier: true},
 	{command: regexp.MustCompile(programStart + `(?:free|df)\b|/proc/(?:uptime|meminfo)`), value: gaugeValue},
 	{command: regexp.MustCompile(programStart + `date\b|(?i:\bnow\(\))`), value: dateWord + `|\d+(?:\.\d+)?`},
