@@ -121,7 +121,7 @@ func (l *leg) learnIdentifiers(input protocol.Message) bool {
 		if c.expected.endCount > 0 {
 			return false
 		}
-		if counts := c.countExpectedLines(); len(counts) > 0 {
+		if counts := c.countLeadingLines(); len(counts) > 0 {
 			actual, _, complete := c.actual.splitLines(counts)
 			if !complete && c.actual.endCount == 0 {
 				return false
@@ -143,6 +143,17 @@ type lineCounts map[protocol.Kind]int
 func (c *channel) countExpectedLines() lineCounts {
 	if c.expected.size > partialComparisonLimit {
 		return nil
+	}
+	return countLines(c.expected.messages)
+}
+
+// countLeadingLines is countExpectedLines for the messages that lie within partialComparisonLimit.
+func (c *channel) countLeadingLines() lineCounts {
+	size := 0
+	for index, message := range c.expected.messages {
+		if size += message.Size(); size > partialComparisonLimit {
+			return countLines(c.expected.messages[:index])
+		}
 	}
 	return countLines(c.expected.messages)
 }
