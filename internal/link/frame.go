@@ -26,7 +26,7 @@ import (
 	jsonv1 "github.com/go-json-experiment/json/v1"
 )
 
-// Version is the version of the link protocol and of the message encoding.
+// Version is the version of the link protocol, of the message encoding, and of the types in the requests and views of package visit.
 const Version = 5
 
 // FrameType identifies the payload of a frame.
