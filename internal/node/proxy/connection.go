@@ -30,9 +30,6 @@ const (
 	successorRecordTimeout = 5 * time.Second
 )
 
-// minSharedFlushWait is the paced wait that hides both the log's sync and a delay in which other sessions join that.
-const minSharedFlushWait = 6 * time.Millisecond
-
 // connection is one attacker connection. It is the adapter's protocol.Host.
 type connection struct {
 	server   *server
@@ -265,15 +262,10 @@ func (c *connection) Pace(phase persona.Phase, start time.Time) {
 	if c.settings.deployment.Sessions.DisablePacing {
 		return
 	}
-	dueTime := start.Add(c.profile.latency.DrawPhase(c.binding.Protocol, phase))
-	if time.Until(dueTime) < minSharedFlushWait {
-		c.socket.log.StartFlush()
-	} else {
-		c.socket.log.ScheduleFlush()
-	}
+	c.socket.log.StartFlush()
 	due := make(chan struct{})
 	timer := c.server.scheduler.NewTimer(func() { close(due) })
-	timer.Reset(dueTime)
+	timer.Reset(start.Add(c.profile.latency.DrawPhase(c.binding.Protocol, phase)))
 	select {
 	case <-due:
 	case <-c.socket.ctx.Done():
