@@ -41,7 +41,7 @@ Escalations are classified only on the cheap tier, so tags are matched where a c
 | Escalated by two rules; limited; tagged | 15 and 5; 10; 65 | 15 and 5; 10; 65 |
 | Escalated as unsupported input | 25 | 35 |
 
-The difference is ten sessions whose rule was removed. The old rule had escalated them before an emulator could refuse a command. Predicting that needs an emulator for each session, and was not built. The output says so.
+The difference is ten sessions whose rule was removed. The old rule had escalated them before an emulator could refuse a command. A backtest now replays the recorded inputs of just those sessions on an emulator. Learning from other sessions which commands are unsupported would not work, since the rule hides every such case. Emulators are untrusted and the analyst has a key, so they run in a child process under a seccomp allowlist. In `TestTriage`, three such sessions raise the predicted count from the recorded 3 to the live 6. A new randomization of the 40 sequences no longer had the case: 15 were recorded, predicted and live.
 
 ## Times
 
@@ -73,4 +73,4 @@ The first three rows are single runs inside a process, on the saturated cores. S
 
 The 100,000 sessions were indexed in 11.2 s, 6.4 times the peak. On the saturated cores, 900,000 took 153 s, 4.2 times the peak. With 375 MB/s of uploads to hash as well, `-bench Backlog/375 -benchtime 4x` ran at 2.71, 2.26 and 2.36 times the peak, alternating with 2.41, 2.40 and 2.41 for 8d213c5. Those eight cores also run three capture nodes.
 
-All scans are linear, so a whole day of the peak would take about a minute. That needs the division into cells and hours.
+All scans are linear, so a whole day of the peak would take about a minute. [Indexers](indexers.md) have since divided them among cores and cells, and shortened the bundle.

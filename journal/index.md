@@ -108,7 +108,7 @@ The spread of the first row is as large as the total gain, so only the idle mach
 
 The hasher stopped receiving while its shards worked. Overlapping the two raised a backlog's rate on eight idle cores from 1.90, 2.01 and 2.25 times the peak to 2.47, 2.64 and 2.69, at equal CPU.
 
-Still open: both holders read and checksum an extent to send half of it. Skipping the other half needs small reads, which the archive serves badly.
+Both holders still read and checksummed an extent to send half of it. Skipping the other half needs small reads, which the archive serves badly, so [only local segments do](indexers.md#hashing).
 
 A partitioned capture machine added its 3 s connection timeout to every update. The other machines hold every durable record, so a tail now gives up on it 250 ms after they have answered. `sessions list` then took 0.37 s.
 

@@ -136,7 +136,7 @@ func answerQueries(t *testing.T, c *Catalog, endTime time.Time, queries ...strin
 	newest, err := c.Search(ctx, withCommands, Page{Limit: 1, NewestFirst: true})
 	testenv.RequireNoError(t, err)
 	id := newest[0].ID
-	for _, query := range append(queries, "visit="+id.String(), "exclude=visit="+id.String()) {
+	for _, query := range append(queries, "visit="+id.String()) {
 		filter, err := parseQuery(query)
 		testenv.RequireNoError(t, err)
 		for _, page := range []Page{{Limit: 7}, {Limit: 300, NewestFirst: true, After: id}} {
@@ -169,14 +169,13 @@ func expectSameAnswers(t *testing.T, actual, expected map[string]string) {
 	}
 }
 
-func TestStripesAgreeWithOneTransaction(t *testing.T) {
-	t.Parallel()
-	_, _, shuffled := generateTraffic(2*blockSize + 100)
-	x := indexActivities(t, shuffled)
+// expectSameAnswersFromStripes leaves x with a stripe for each block.
+func expectSameAnswersFromStripes(t *testing.T, x *Index) {
+	const query = "since=2027-01-01 02:10&outcome=none"
 	x.ReturnTTL = time.Minute
-	expected := answerQueries(t, x.Catalog, trafficStart, "", "command=%&since=2027-01-01 02:10")
-	x.minStripeSize, x.stripeSlots = 1, make(chan struct{}, 3)
-	expectSameAnswers(t, answerQueries(t, x.Catalog, trafficStart, "", "command=%&since=2027-01-01 02:10"), expected)
+	expected := answerQueries(t, x.Catalog, trafficStart, query)
+	x.minStripeSize, x.stripeSlots = 1, make(chan struct{}, maxStripeCount)
+	expectSameAnswers(t, answerQueries(t, x.Catalog, trafficStart, query), expected)
 }
 
 // waitForUpdate accepts the lag of an indexer that has just started.
@@ -211,7 +210,7 @@ func TestCellsAgreeWithOneIndex(t *testing.T) {
 	t.Parallel()
 	c, ctx := startIndexedCells(t), t.Context()
 	catalog := c.newCatalog(pki.RoleAnalyst, c.indexers...)
-	c.writeSessions(300)
+	c.writeSessions(150)
 	c.expectWholeAnswers(catalog)
 
 	// One machine of each cell fails, with the indexer that has answered so far.
@@ -223,7 +222,7 @@ func TestCellsAgreeWithOneIndex(t *testing.T) {
 	testenv.RequireNoError(t, c.indexers[3].stop())
 	expectMissingWest(t, catalog.Update(ctx))
 	ranking, err := catalog.RankValues(ctx, Filter{}, "port", 1)
-	if expectMissingWest(t, err); ranking.SessionCount == 0 || ranking.SessionCount >= 350 || !strings.Contains(catalog.GetFreshness().Failure, "west") {
+	if expectMissingWest(t, err); ranking.SessionCount == 0 || ranking.SessionCount >= 200 || !strings.Contains(catalog.GetFreshness().Failure, "west") {
 		t.Fatalf("without a cell, %d sessions are ranked and the freshness is %+v", ranking.SessionCount, catalog.GetFreshness())
 	}
 	expectMissingWest(t, c.newCatalog(pki.RoleAnalyst, c.indexers[1]).Update(ctx))

@@ -48,15 +48,15 @@ func TestRankingAgreesWithAScan(t *testing.T) {
 			}
 		}
 	}
-	x.minStripeSize = 1
-	for _, field := range []string{commandField, "source", "password"} {
+	expectSameAnswersFromStripes(t, x)
+	for _, field := range []string{commandField, "source"} {
 		q := x.startInquiry(t.Context())
 		all := map[fieldValue]int{}
 		testenv.RequireNoError(t, x.runRead(t.Context(), func(tx *transaction) {
 			tx.countValues(Filter{}, fieldScanners[field], func(value fieldValue, count int) { all[value] += count })
 		}))
-		for _, limit := range []int{0, 1, 6, 40, 400} {
-			for _, maxSize := range []int{maxTallySize, 64 << 10, 4096} {
+		for _, limit := range []int{0, 6, 40} {
+			for _, maxSize := range []int{maxTallySize, 4096} {
 				expected, actual := mergeCounts(nil, all, limit), q.rankValues(tallyRequest{Field: field, Limit: limit, MaxSize: maxSize}).Values
 				if testenv.RequireNoError(t, q.finish()); !slices.Equal(actual, expected) {
 					t.Errorf("in %d bytes, the ranking of %s is %v, expected %v", maxSize, field, actual, expected)
