@@ -12,13 +12,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"go.yaml.in/yaml/v4"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/flowtable"
+	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/lab"
 )
 
@@ -52,11 +52,10 @@ func TestCells(t *testing.T) {
 	c.deployment, err = c.LoadDeployment()
 	testenv.RequireNoError(t, err)
 	c.nodes = status.Nodes
-	for _, runPhase := range []func(){c.addSecondCell, c.failOneMachineInEachCell, c.loseSecondCell, c.dissolveSecondCell} {
-		startTime := time.Now()
-		runPhase()
-		t.Logf("a phase took %s", time.Since(startTime))
-	}
+	c.addSecondCell()
+	c.failOneMachineInEachCell()
+	c.loseSecondCell()
+	c.dissolveSecondCell()
 }
 
 // newWriters returns a visit for each cell on an emulator, and then one for each in a slot.
@@ -234,6 +233,14 @@ func (c *cellLab) findProxy(w *cellWriter) lab.Node {
 func (c *cellLab) failOneMachineInEachCell() {
 	writers, clients := c.openClients(true)
 	failed := []lab.Node{c.findProxy(writers[0]), c.findProxy(writers[1])}
+	for _, proxy := range failed {
+		testenv.WaitUntil(c.t, "all sessions of "+proxy.Name+" have a standby", func() bool {
+			metrics := c.RunCLI(c.t, "metrics", proxy.Name)
+			activeCount, activeErr := monitor.SumGauge(metrics, "sessions_active")
+			protectedCount, protectedErr := monitor.SumGauge(metrics, "sessions_checkpointed")
+			return activeErr == nil && protectedErr == nil && protectedCount == activeCount
+		})
+	}
 	c.applyFault(c.Kill, func(node lab.Node) bool {
 		return node.Machine == failed[0].Machine || node.Machine == failed[1].Machine
 	})
