@@ -398,3 +398,9 @@ func BenchmarkApplyDeltas(b *testing.B) {
 		})
 	}
 }
+
+func TestDeltaCreatesAFileInTheRootDirectory(t *testing.T) {
+	client := logIn(t, startMachine(t, Options{}), "root")
+	client.applyDelta("", describeNewFile("/applied", "one\n")...)
+	client.expectOutput("cat /applied", "one\n")
+}

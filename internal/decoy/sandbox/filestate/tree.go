@@ -42,7 +42,7 @@ type Tree struct {
 func (t Tree) openPath(filePath string, flags int) (int, error) {
 	for _, mount := range t.Mounts {
 		if relativePath, isInside := strings.CutPrefix(filePath+"/", strings.TrimSuffix(mount.Path, "/")+"/"); isInside {
-			return openBeneath(mount.Root, relativePath, flags)
+			return openBeneath(mount.Root, "./"+relativePath, flags) // That of the root is "/".
 		}
 	}
 	return -1, unix.EXDEV
