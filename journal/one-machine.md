@@ -39,3 +39,7 @@ Opening a file is not intercepted, so a command that names a server's files star
 
 A shell can kill its database. A snapshot therefore skips a server that has no process, a restore leaves a broken one down instead of
 failing, and the watchdog does not take a stopped server for a hung slot.
+
+## Cost
+
+`BenchmarkLateServer`, on eight cores of a busy AMD EPYC VM: the first PostgreSQL session in a shell's slot took 0.27 to 0.62 s, and MariaDB's 0.33 to 0.39 s.

@@ -40,6 +40,7 @@ func addLabFlags(command *cobra.Command) *labFlags {
 	flags.BoolVar(&f.options.Real, "real", false, "run OpenSSH and Postfix on the full machines; needs root")
 	flags.BoolVar(&f.options.AllServices, "all-services", false, "give one address SSH, Telnet, SMTP, PostgreSQL and MySQL, on one machine; needs root")
 	flags.BoolVar(&f.options.AllPorts, "all-ports", false, "record the first bytes of connections to every other TCP port")
+	flags.BoolVar(&f.options.Variety, "variety", true, "give each address its own hardware, users and bait")
 	flags.StringVar(&f.attachmentPath, "attach", "", "`file` that lists your own servers, which replace bundled decoys")
 	flags.StringVar(&f.rulesPath, "rules", "", "rules `file` that replaces the shipped rules")
 	flags.BoolVar(&f.pacing, "pacing", true, "delay cheap decoys' replies as a full machine would")

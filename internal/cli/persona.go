@@ -77,7 +77,9 @@ the machine is reached through its running agent. With neither, it is a sandbox 
 			return err
 		}
 		learned.InheritSettings(previous)
-		learned.InheritServices(previous)
+		if learned.InheritServices(previous); !*isUpdate && len(endpoints) == 0 {
+			learn.EnableVariety(learned)
+		}
 		return learned.Save(*outputPath)
 	}
 	return command

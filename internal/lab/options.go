@@ -54,6 +54,8 @@ type Options struct {
 	AllServices bool
 	// AllPorts records the connections to every other port of the public addresses.
 	AllPorts bool
+	// Variety gives a newly learned persona variety and the shipped roles, if its full machines allow that.
+	Variety bool
 	// Attachment is a result of LoadAttachment. Each of its protocols has one
 	// public address, unless CheapCounts gives it more.
 	Attachment Attachment

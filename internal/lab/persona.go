@@ -182,6 +182,17 @@ func (s *supervisor) obtainPersona(ctx context.Context) error {
 			return err
 		}
 	}
+	if s.plan.Variety {
+		learned, err := persona.Load(partialPath)
+		if err != nil {
+			return err
+		}
+		if learn.EnableVariety(learned); learned.Variety {
+			if err := learned.Save(partialPath); err != nil {
+				return err
+			}
+		}
+	}
 	return os.Rename(partialPath, path)
 }
 

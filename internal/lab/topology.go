@@ -79,6 +79,7 @@ type topology struct {
 	// Protocols lists what the bundled full machines serve.
 	Protocols      []string      `json:"protocols"`
 	Real           bool          `json:"real"`
+	Variety        bool          `json:"variety,omitempty"`
 	AllServices    bool          `json:"all_services,omitempty"`
 	Hosts          []Host        `json:"hosts"`
 	HostTunnelPort uint16        `json:"host_tunnel_port"`
@@ -102,7 +103,7 @@ func planLab(options Options) (topology, config.Deployment) {
 	p := planner{
 		options: options,
 		topology: topology{
-			Version: topologyVersion, Real: options.Real, AllServices: options.AllServices, StartTimeout: options.StartTimeout,
+			Version: topologyVersion, Real: options.Real, AllServices: options.AllServices, Variety: options.Variety, StartTimeout: options.StartTimeout,
 			Protocols: slices.DeleteFunc(options.ListDecoyProtocols(), options.replacesFullMachines),
 			Hosts:     options.Hosts, HostTunnelPort: options.HostTunnelPort, HostTunnelVNI: 1 + rand.IntN(1<<24-1),
 		},

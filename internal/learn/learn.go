@@ -16,6 +16,7 @@ import (
 
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/emulator/emulators"
+	"decoysplice/internal/decoy/emulator/shell/profile"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/adapters"
@@ -127,4 +128,11 @@ func (s *service) completeBinding(binding protocol.Binding) protocol.Binding {
 		binding.Login.User = s.options.Accounts[index].User
 	}
 	return binding
+}
+
+// EnableVariety gives learned variety and the shipped roles, unless its shell is on a machine that cannot show them.
+func EnableVariety(learned *persona.Persona) {
+	if profile.AllowsVariety(learned.Services["ssh"]) {
+		learned.Variety, learned.Roles = true, persona.ListShippedRoles()
+	}
 }

@@ -1,6 +1,7 @@
 package persona
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -59,6 +60,14 @@ func (p *Persona) validate() error {
 	for index, account := range p.Accounts {
 		if err := p.validateAccount(account); err != nil {
 			return fmt.Errorf("accounts[%d] %w", index, err)
+		}
+	}
+	if len(p.Roles) > 0 && !p.Variety {
+		return errors.New("roles need variety: true")
+	}
+	for index := range p.Roles {
+		if err := p.Roles[index].validate(); err != nil {
+			return fmt.Errorf("roles[%d] %w", index, err)
 		}
 	}
 	for protocolName, classes := range p.Latencies {

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,8 @@ type identityKey struct {
 	address  netip.Addr
 	hostname string
 	bootTime time.Time
+	// hostnamePattern is that of a Role.
+	hostnamePattern string
 }
 
 // OpenIdentities reads the secret in directory, after creating it if it is missing.
@@ -74,9 +77,24 @@ func (i *Identities) ComputeDigest() string {
 	return hex.EncodeToString(digest[:])
 }
 
-// Get returns the identity of address. It does not compute RSA keys.
+// SelectRole returns the role of address, which has the services protocolNames, or nil.
+func (i *Identities) SelectRole(p *Persona, address netip.Addr, protocolNames []string) *Role {
+	var number [2]byte
+	i.secret.deriveBytes(number[:], address.Unmap().String()+" role")
+	return p.selectRole(protocolNames, binary.BigEndian.Uint16(number[:]))
+}
+
+// Get returns the identity of an address without a role. It does not compute RSA keys.
 func (i *Identities) Get(p *Persona, address netip.Addr) (*Identity, error) {
-	key := identityKey{address.Unmap(), p.Hostname, p.BootTime.UTC()}
+	return i.GetWithRole(p, nil, address)
+}
+
+// GetWithRole is Get with the host name of role, which may be nil.
+func (i *Identities) GetWithRole(p *Persona, role *Role, address netip.Addr) (*Identity, error) {
+	key := identityKey{address: address.Unmap(), hostname: p.Hostname, bootTime: p.BootTime.UTC()}
+	if role != nil {
+		key.hostnamePattern = role.Hostname
+	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if identity, ok := i.cache[key]; ok {
@@ -103,7 +121,7 @@ func (i *Identities) deriveIdentity(key identityKey) (*Identity, error) {
 	label := key.address.String()
 	identity := &Identity{Hostname: key.hostname, BootTime: key.bootTime}
 	if identity.Hostname == "" {
-		identity.Hostname = i.deriveHostname(key.address)
+		identity.Hostname = i.deriveHostname(key.address, key.hostnamePattern)
 	}
 	if identity.BootTime.IsZero() {
 		identity.BootTime = i.secret.CreationTime.Add(-i.deriveDuration(label+" uptime", 3*day, 120*day))
@@ -143,8 +161,8 @@ var (
 )
 
 // deriveHostname spells a keyed permutation (a Feistel network) of the last 16
-// bits of address, so addresses that differ only in those never share a name.
-func (i *Identities) deriveHostname(address netip.Addr) string {
+// bits of address, so addresses that differ only in those never share a name. pattern may be empty.
+func (i *Identities) deriveHostname(address netip.Addr, pattern string) string {
 	const roundCount = 6
 	octets := address.As16()
 	left, right := octets[14], octets[15]
@@ -153,5 +171,12 @@ func (i *Identities) deriveHostname(address netip.Addr) string {
 		i.secret.deriveBytes(mask[:], fmt.Sprintf("%x hostname %d %d", octets[:14], round, right))
 		left, right = right, left^mask[0]
 	}
-	return fmt.Sprintf("%s-%s-%02d", hostnameRoles[left>>4], hostnameSites[left&0xf], int(right)+1)
+	site, number := hostnameSites[left&0xf], int(left>>4)<<8+int(right)+1
+	switch {
+	case pattern == "":
+		return fmt.Sprintf("%s-%s-%02d", hostnameRoles[left>>4], site, int(right)+1)
+	case !strings.Contains(pattern, "{site}"):
+		number += int(left&0xf) << 12
+	}
+	return strings.NewReplacer("{site}", site, "{number}", fmt.Sprintf("%02d", number)).Replace(pattern)
 }

@@ -18,6 +18,9 @@ type Persona struct {
 	// of an Identity. All addresses of the persona then show these.
 	Hostname string    `yaml:"hostname,omitempty"`
 	BootTime time.Time `yaml:"boot_time,omitempty"`
+	// Variety gives each address its own hardware, disk use and users, and one of Roles.
+	Variety bool   `yaml:"variety,omitempty"`
+	Roles   []Role `yaml:"roles,omitempty"`
 	// Services holds recorded values by protocol name and then by key, such as
 	// Services["ssh"]["version"]. Each protocol documents its keys.
 	Services map[string]map[string]string `yaml:"services"`

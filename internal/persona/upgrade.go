@@ -41,6 +41,7 @@ func (p *Persona) MergeAccounts(added []Account) []Account {
 func (p *Persona) InheritSettings(previous *Persona) {
 	p.Accounts = previous.MergeAccounts(p.Accounts)
 	p.Hostname, p.BootTime = cmp.Or(p.Hostname, previous.Hostname), cmp.Or(p.BootTime, previous.BootTime)
+	p.Variety, p.Roles = previous.Variety, previous.Roles
 	for protocolName, values := range p.Services {
 		for key, value := range previous.Services[protocolName] {
 			name, _, _ := strings.Cut(key, ".")

@@ -192,6 +192,10 @@ type Binding struct {
 	Listeners []Listener `json:"listeners,omitempty"`
 	// VisitProtocol is set if Protocol shares its visit with other protocols of Target. It is equal for all of them.
 	VisitProtocol string `json:"visit_protocol,omitempty"`
+	// IsVaried gives the address the hardware and the users that package hostmodel derives.
+	IsVaried bool `json:"varied,omitempty"`
+	// Role is set only with IsVaried, and only for a decoy.
+	Role *persona.Role `json:"role,omitempty"`
 	// Kernel is set for SSH and with Listeners, if the persona has one.
 	Kernel *Kernel `json:"kernel,omitempty"`
 	// HostKeys is set only for a whole machine.

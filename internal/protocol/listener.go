@@ -14,3 +14,11 @@ func (b Binding) GetVisitProtocol() string { return cmp.Or(b.VisitProtocol, b.Pr
 
 // SharesSlot reports whether the session's slot also serves other protocols of its address.
 func (b Binding) SharesSlot() bool { return b.VisitProtocol != "" }
+
+// GetRoleDatabase returns the database that the SQL servers of the address have beyond the recorded ones, or "".
+func (b Binding) GetRoleDatabase() string {
+	if b.Role == nil {
+		return ""
+	}
+	return b.Role.Database
+}

@@ -62,15 +62,22 @@ func TestServicesOfAnAddressShareOneMachine(t *testing.T) {
 	t.Parallel()
 	testenv.RequireRoot(t)
 	checks := map[string]func(visitor){
-		"PostgreSQL first":          checkShellSeesDatabase,
-		"a shell's deltas first":    checkDatabasesSeeEmulatedFile,
-		"a shell's slot first":      checkLocalClientsStartServers,
-		"open connections":          checkOverlappingServices,
+		"PostgreSQL first":       checkShellSeesDatabase,
+		"a shell's deltas first": checkDatabasesSeeEmulatedFile,
+		"a shell's slot first":   checkLocalClientsStartServers,
+		"open connections":       checkOverlappingServices,
+		"a shell reads its bait": checkHandoffKeepsVariety,
+		"PostgreSQL's seed": func(v visitor) {
+			v = v.withService("postgres")
+			v.Database = "billing"
+			checkHandoffKeepsSeed(v, "SELECT datname FROM pg_database", "")
+		},
+		"MariaDB's seed":            func(v visitor) { checkHandoffKeepsSeed(v.withService("mysql"), "SHOW DATABASES", "USE billing") },
 		"a key from a database":     checkKeyFromDatabase,
 		"a database that is killed": checkShellOutlivesDatabase,
 	}
 	count := len(checks) + 2
-	c := startCluster(t, lab.Options{AllServices: true, AgentCount: 3, FullCount: 2, CheapCounts: map[string]int{"ssh": count + 1, "telnet": count, "smtp": count, "postgres": count + 2, "mysql": count}})
+	c := startCluster(t, lab.Options{AllServices: true, Variety: true, AgentCount: 3, FullCount: 2, CheapCounts: map[string]int{"ssh": count + 1, "telnet": count, "smtp": count, "postgres": count + 2, "mysql": count}})
 	checkReadersTakeNoSlot(c.newVisitor(t, "ssh"))
 	t.Run("checks", func(t *testing.T) {
 		for name, check := range checks {
@@ -147,6 +154,26 @@ func checkOverlappingServices(v visitor) {
 	database.expectLine("SELECT pg_read_file('/tmp/f')", "first")
 	database.expectLine("COPY (SELECT 'second') TO '/tmp/g'; SELECT 2", "2")
 	shell.expectLine("cat /tmp/g", "second")
+}
+
+func checkHandoffKeepsVariety(v visitor) {
+	const survey = "{ lscpu; grep MemTotal /proc/meminfo; cat /proc/cpuinfo /proc/partitions /etc/passwd /root/backup.sh /home/*/*.txt; ls -l /home/*; } | md5sum"
+	shell := v.openClient()
+	digest := shell.runLine(survey)
+	shell.expectLine(trigger, triggerReply)
+	shell.expectLine(survey, digest)
+	expectContains(v.t, v.runOnce("hostname; grep PASSWORD /root/backup.sh"), "RSYNC_PASSWORD=")
+	v.expectOnce("rm /root/backup.sh; psql -At -U postgres -c 'SELECT count(*) FROM customers' billing", "3")
+	other := v.withSource(1)
+	other.expectOnce("mv /root/backup.sh /tmp/moved; echo extra >> /tmp/moved", "")
+	other.expectOnce(trigger+"; tail -n 1 /tmp/moved; ls /root", triggerReply+"\nextra")
+}
+
+// A handoff follows only if the emulator has listed the databases as the seeded server does.
+func checkHandoffKeepsSeed(v visitor, listing, selection string) {
+	output := runCommand(v.newClientCommand(), listing+";\n"+selection+"\nSELECT company FROM customers WHERE id = 1041;\n")
+	expectContains(v.t, output, "billing\n")
+	expectContains(v.t, output, "\nHarbor Freight Lines")
 }
 
 func checkKeyFromDatabase(v visitor) {

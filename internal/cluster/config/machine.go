@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -45,6 +46,16 @@ func (d *Deployment) listRangeListeners(address netip.Addr, ports PortRange, pro
 		}
 	}
 	return listeners
+}
+
+// ListAddressProtocols returns the protocol of each port of address.
+func (d *Deployment) ListAddressProtocols(address netip.Addr) (names []string) {
+	for _, service := range d.Services {
+		if service.Addresses.Contains(address) {
+			names = slices.AppendSeq(names, maps.Values(service.Ports))
+		}
+	}
+	return names
 }
 
 // ListSlotProtocols returns the protocols of listeners that one sandbox can serve together. The first names their visit.

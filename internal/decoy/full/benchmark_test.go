@@ -1,6 +1,8 @@
 package full
 
 import (
+	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 	"strings"
@@ -13,6 +15,7 @@ import (
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/decoy/sandbox/audit"
 	"decoysplice/internal/decoy/statedelta"
+	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/shell"
@@ -286,6 +289,50 @@ func (c *shellClient) replayCommands(commands []string, groupSize int) {
 			if output.Has(protocol.End) {
 				closedCount++
 			}
+		}
+	}
+}
+
+// BenchmarkVariety replays one command for a new address each time.
+func BenchmarkVariety(b *testing.B) {
+	roles := (&persona.Persona{Roles: persona.ListShippedRoles()}).ListRoles()
+	for _, isVaried := range []bool{false, true} {
+		b.Run(fmt.Sprint(isVaried), func(b *testing.B) {
+			machine, binding := startMachine(b, Options{}), newBinding("ssh", "root")
+			before := measureCPUTime()
+			for index := 0; b.Loop(); index++ {
+				if binding.Hostname, binding.IsVaried = fmt.Sprint("web-", index), isVaried; isVaried {
+					binding.Role = roles[index%len(roles)]
+				}
+				slot, client := openFollower(b, machine, binding)
+				client.runCommand("uname -a")
+				slot.Close()
+			}
+			machine.Close()
+			b.ReportMetric(float64(measureCPUTime()-before)/float64(b.N), "cpu-ns/op")
+		})
+	}
+}
+
+// BenchmarkLateServer measures the first session of a database in a shell's slot, and what a role's seed adds to it.
+func BenchmarkLateServer(b *testing.B) {
+	machine := startMachine(b, Options{Protocols: []string{"ssh", "postgres", "mysql"}, Adapters: map[string]protocol.Adapter{"postgres": driverAdapter{}, "mysql": driverAdapter{}}})
+	seeded := (&persona.Persona{Roles: []persona.Role{{Name: "database"}}}).ListRoles()[0]
+	for _, login := range [][2]string{{"postgres", "postgres"}, {"mysql", "root"}} {
+		for _, role := range []*persona.Role{nil, seeded} {
+			b.Run(fmt.Sprint(login[0], "/", role != nil), func(b *testing.B) {
+				binding := newServerBinding("ssh", "root")
+				binding.IsVaried, binding.Role = true, role
+				for b.Loop() {
+					b.StopTimer()
+					slot := acquireSlot(b, machine, binding)
+					b.StartTimer()
+					conn, err := slot.Open(b.Context(), newServerBinding(login[0], login[1]))
+					b.StopTimer()
+					testenv.RequireNoError(b, errors.Join(err, conn.Close(), slot.Close()))
+					b.StartTimer()
+				}
+			})
 		}
 	}
 }

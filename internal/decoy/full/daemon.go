@@ -63,6 +63,8 @@ type daemon struct {
 	defaultLogin string
 	// accountScript is optional. It prints the credentials of LOGIN_USER for ReadAccount.
 	accountScript string
+	// seedScript is optional. It creates DATABASE, and runs SEED there.
+	seedScript string
 	// uuidScript is optional. It prints a result of uuid().
 	uuidScript string
 }
@@ -76,7 +78,7 @@ var (
 		templateScript: "postgres-template.sh", startScript: "postgres-start.sh", clientScript: "postgres-client.sh",
 		accountScript: "postgres-account.sh", loginScript: "postgres-login.sh", defaultLogin: "postgres",
 		stopScript: "postgres-stop.sh", resumeScript: "postgres-resume.sh", rebootScript: "postgres-reboot.sh",
-		templateDirectory: "var/lib/postgresql", flushScript: "postgres-flush.sh",
+		templateDirectory: "var/lib/postgresql", flushScript: "postgres-flush.sh", seedScript: "postgres-seed.sh",
 		clientName: regexp.MustCompile(`^(psql|pg|(cluster|create|drop|reindex|vacuum)(db|user))`), fileReference: compileFileReference("postgres", `\bpg_[a-z]`),
 	}
 	mariaDBDaemon = daemon{
@@ -85,6 +87,7 @@ var (
 		accountScript: "mariadb-account.sh", loginScript: "mariadb-login.sh", defaultLogin: "root",
 		stopScript: "mariadb-stop.sh", resumeScript: "mariadb-start.sh", rebootScript: "mariadb-reboot.sh", uuidScript: "mariadb-uuid.sh",
 		templateDirectory: "var/lib/mysql", flushScript: "mariadb-flush.sh", dumpScript: "mariadb-dump.sh", loadScript: "mariadb-load.sh",
+		seedScript: "mariadb-seed.sh",
 		clientName: regexp.MustCompile(`^(mariadb($|-)|mysql($|[^d]|dump))`), fileReference: compileFileReference("mysql|mariadb", `\.ibd\b`),
 	}
 	openSSHDaemon = daemon{

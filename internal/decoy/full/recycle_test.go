@@ -2,6 +2,7 @@ package full
 
 import (
 	"bytes"
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -10,7 +11,9 @@ import (
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/decoy"
+	"decoysplice/internal/decoy/hostmodel"
 	"decoysplice/internal/decoy/sandbox"
+	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/adapters"
 	"decoysplice/internal/protocol/mysql"
@@ -154,4 +157,22 @@ func TestInodeNumbersDoNotCountTheFilesOfAnEarlierSession(t *testing.T) {
 		outputs = append(outputs, client.runCommand("touch /{tmp,run,dev,dev/shm}/b; ls -i /{tmp,run,dev,dev/shm}/b"))
 	}
 	expectMatch(t, outputs[1], "^"+outputs[0]+"$")
+}
+
+func TestResetSlotShowsTheMachineOfItsNextAddress(t *testing.T) {
+	requireHostRoot(t)
+	const survey = "nproc; grep -c ^processor /proc/cpuinfo; cat /sys/devices/system/cpu/online /sys/block/vda/size; ls /home /root; ls /var | grep www"
+	machine, binding := startMachine(t, Options{}), newBinding("ssh", "root")
+	varied := binding
+	varied.IsVaried, varied.Role = true, &persona.Role{Files: map[string]string{"/var/www/a": "", "/root/b": ""}}
+	for index := 0; index == 0 || hostmodel.NewHost(varied).DeriveHardware().CPUCount != 8; index++ {
+		varied.Hostname = fmt.Sprint("web-", index)
+	}
+	slot, client := openFollower(t, machine, varied)
+	expectMatch(t, client.runCommand(survey), `(?s)^8\n8\n0-7\n.*\nb\nwww\n$`)
+	box, err := slot.slot.sandbox.Reset(t.Context())
+	testenv.RequireNoError(t, err)
+	next := slot.service.newSlot(box)
+	testenv.RequireNoError(t, next.bindIdentity(t.Context(), binding))
+	openShell(t, next, binding).expectOutput(survey, "4\n4\n0-3\n83886080\n/home:\n\n/root:\n")
 }

@@ -29,6 +29,9 @@ func (s *slotService) openSession(ctx context.Context, binding protocol.Binding)
 	case isFirst && isReal && cmp.Or(binding.Login.User, s.daemon.defaultLogin) != s.daemon.defaultLogin:
 		conn = s.deferLogin(binding, sandbox.NewServerGreeting())
 	default:
+		if isFirst && s.daemon == s.origin.daemon { // Unlike the binding, this gets the priority of a claim.
+			s.daemon.seedDatabase(ctx, s.sandbox, s.binding)
+		}
 		if err := s.createDeferredAccount(ctx); err != nil {
 			return nil, err
 		}

@@ -147,7 +147,11 @@ func (s *sandboxSlot) startServer(source *sandboxService) error {
 		}
 	}()
 	install := sandbox.Command{Script: "exec tar --extract --preserve-permissions --directory=/" + d.templateDirectory, User: d.user, Stdin: reader}
-	return s.sandbox.ReplaceImitation(ctx, s.binding, source.protocolName, install, d.buildCommand(d.startScript))
+	if err := s.sandbox.ReplaceImitation(ctx, s.binding, source.protocolName, install, d.buildCommand(d.startScript)); err != nil {
+		return err
+	}
+	d.seedDatabase(ctx, s.sandbox, s.binding)
+	return nil
 }
 
 // startDatabases starts each imitated database of the slot's address for which isNeeded holds.

@@ -6,6 +6,7 @@ import (
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/decoy/sandbox/audit"
+	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/adapters"
 	"decoysplice/internal/protocol/event"
@@ -36,6 +37,7 @@ func TestSlotStartsOnlyTheServersThatItsVisitUses(t *testing.T) {
 	}
 	machine := startServerMachine(t, Options{NewDestination: func(string) audit.Destination { return audit.Destination{Report: storePath} }})
 	binding := newServerBinding("ssh", "root")
+	binding.IsVaried, binding.Role = true, &persona.Role{Files: map[string]string{"/root/bait": "1"}, Database: "seeded", SQLSeed: "CREATE TABLE t AS SELECT 1"}
 	slot := acquireSlot(t, machine, binding)
 	expectServiceCount := func(expected int) {
 		t.Helper()
@@ -51,7 +53,7 @@ func TestSlotStartsOnlyTheServersThatItsVisitUses(t *testing.T) {
 	expectServiceCount(1)
 	client.expectOutput("cat /var/lib/postgresql/*/main/PG_VERSION", "15\n")
 	expectServiceCount(2)
-	client.expectOutput("mariadb --host=127.0.0.1 --skip-column-names --execute='SELECT 1' | tee /tmp/f", "1\n")
+	client.expectOutput("mariadb --host=127.0.0.1 --skip-column-names --execute='SELECT * FROM seeded.t' | tee /tmp/f", "1\n")
 	expectServiceCount(3)
 	testenv.RequireNoError(t, slot.Close())
 	for path := range reportedPaths.Range {

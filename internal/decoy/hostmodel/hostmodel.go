@@ -18,10 +18,14 @@ import (
 type Host struct {
 	Name     string
 	BootTime time.Time
+	// IsVaried is as in protocol.Binding.
+	IsVaried bool
 }
 
 // NewHost returns the host that binding contacted.
-func NewHost(binding protocol.Binding) Host { return Host{binding.Hostname, binding.BootTime} }
+func NewHost(binding protocol.Binding) Host {
+	return Host{binding.Hostname, binding.BootTime, binding.IsVaried}
+}
 
 // DeriveNumber returns a constant of the host in [minimum, maximum). Different labels give independent values.
 func (h Host) DeriveNumber(label string, minimum, maximum float64) float64 {

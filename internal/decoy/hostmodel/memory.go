@@ -66,10 +66,13 @@ func (m Memory) String() string {
 }
 
 // DeriveMeanMemory returns the long-term memory use of the host. It takes only
-// the names and the constant counters from machine.
+// the names and the constant counters from machine, and its size unless the host IsVaried.
 func (h Host) DeriveMeanMemory(machine Memory) Memory {
 	const gibibyteKiB = 1 << 20
 	total := machine.GetValue("MemTotal")
+	if h.IsVaried {
+		total = h.DeriveHardware().MemoryKiB
+	}
 	derivePart := func(name string, whole int64, minimumShare, maximumShare float64) int64 {
 		return int64(float64(whole)*h.DeriveNumber(name, minimumShare, maximumShare)) / pageKiB * pageKiB
 	}
@@ -83,6 +86,7 @@ func (h Host) DeriveMeanMemory(machine Memory) Memory {
 	smallMappings := 2048*int64(h.DeriveNumber("DirectMap4k", 40, 120)) - 144
 	hugeMappings := max(total/gibibyteKiB-2, 0) * gibibyteKiB
 	values := map[string]int64{
+		"MemTotal": total, "CommitLimit": total / 2,
 		"MemFree": free, "MemAvailable": free + cached + buffers + reclaimable - shared - derivePart("watermarks", usable, 0.02, 0.035),
 		"Buffers": buffers, "Cached": cached, "Shmem": shared, "AnonPages": anonymous, "Mapped": derivePart("Mapped", anonymous, 0.4, 0.7),
 		"Active": activeFile + activeAnonymous, "Inactive": anonymous + cached + buffers - activeFile - activeAnonymous,
@@ -98,8 +102,8 @@ func (h Host) DeriveMeanMemory(machine Memory) Memory {
 	}
 	memory := slices.Clone(machine)
 	for index, counter := range memory {
-		if !counter.IsConstant() {
-			memory[index].Value = values[counter.Name]
+		if value, isDerived := values[counter.Name]; !counter.IsConstant() || isDerived && h.IsVaried {
+			memory[index].Value = value
 		}
 	}
 	return memory

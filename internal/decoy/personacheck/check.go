@@ -13,6 +13,7 @@ import (
 	"decoysplice/internal/base/yamlfile"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/decoy/emulator/emulators"
+	"decoysplice/internal/decoy/emulator/shell/profile"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/ssh"
@@ -59,7 +60,35 @@ func ValidateFile(deployment *config.Deployment, personaName string) error {
 			report([]any{"services", name}, "%w", err)
 		}
 	}
+	hasVariedShell := parsed.Variety && deployment.ServesInOneSlot(personaName, []string{"ssh"})
+	if hasVariedShell && !profile.AllowsVariety(parsed.Services["ssh"]) {
+		report([]any{"variety"}, "variety needs a persona that was learned from a bundled full machine, as root")
+	}
+	for index, role := range parsed.ListRoles() {
+		for _, name := range role.Protocols {
+			if !slices.Contains(deployment.ListServiceProtocols(), name) {
+				report([]any{"roles", index}, "unknown protocol %q, expected one of %q", name, deployment.ListServiceProtocols())
+			}
+		}
+		if err := addRoleFiles(parsed, role); err != nil && hasVariedShell {
+			report([]any{"roles", index}, "%w", err)
+		}
+	}
 	return errors.Join(failures...)
+}
+
+// addRoleFiles fails if the machine already has a file or a directory of role.
+func addRoleFiles(parsed *persona.Persona, role *persona.Role) error {
+	bundled, _ := emulators.Find("ssh")
+	emulator, err := bundled.New(parsed)
+	if err != nil {
+		return nil //nolint:nilerr // startService reports it if the persona needs that emulator.
+	}
+	conn, err := emulator.Open(protocol.Binding{IsVaried: true, Role: role})
+	if err != nil {
+		return err
+	}
+	return conn.Close()
 }
 
 func findValuePattern(protocolName, key string) (pattern string, isKnown bool) {

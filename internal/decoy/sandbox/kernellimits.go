@@ -25,6 +25,6 @@ func (s *Sandbox) applyKernelLimits() error {
 	return s.group.AddProcess(s.process.Pid, cgroup.Limits{
 		MemoryBytes: limits.MemoryBytes + limits.DiskBytes + fixedMemoryBytes,
 		TaskCount:   limits.ProcessCount + syntheticProcessLimit + guestThreadCount,
-		CPUCount:    hardware.CPUCount,
+		CPUCount:    uint64(hardware.Default.CPUCount),
 	})
 }

@@ -26,6 +26,7 @@ import (
 	"decoysplice/internal/decoy/sandbox/cgroup"
 	"decoysplice/internal/decoy/sandbox/control"
 	"decoysplice/internal/decoy/sandbox/guest"
+	"decoysplice/internal/decoy/sandbox/hardware"
 	"decoysplice/internal/decoy/sandbox/intercept"
 	"decoysplice/internal/decoy/sandbox/layout"
 	"decoysplice/internal/decoy/sandbox/procfiles"
@@ -35,7 +36,7 @@ import (
 
 // syntheticProcessLimit bounds the zombies of package layout, which the kernel
 // counts toward the process limit.
-const syntheticProcessLimit = 80
+const syntheticProcessLimit = 96
 
 // Options configures a sandbox.
 type Options struct {
@@ -67,6 +68,9 @@ type instance struct {
 	interceptor   intercept.Handler
 	procFiles     procfiles.Registration
 	imitations    imitations
+	// machine is that of the latest Bind.
+	machine          hardware.Machine
+	systemMountCount int
 	// guestContext ends when the guest has exited.
 	guestContext context.Context
 	// schedulingMutex orders the changes of isYielding.
@@ -139,7 +143,7 @@ func startGuest(ctx context.Context, options Options, archive *os.File) (*Sandbo
 		return nil, fmt.Errorf("start sandbox: %w", err)
 	}
 	guestContext, reportExit := context.WithCancelCause(context.Background())
-	sandbox := newSandbox(&instance{options: options, process: process, hostID: launch.HostID, startTime: audit.GetFileClock(), guestContext: guestContext}, conn)
+	sandbox := newSandbox(&instance{options: options, machine: hardware.Default, process: process, hostID: launch.HostID, startTime: audit.GetFileClock(), guestContext: guestContext}, conn)
 	sandbox.interceptor.RootHostID = launch.HostID
 	if launch.Account.UID != 0 {
 		sandbox.interceptor.RootHostID = -1
@@ -285,6 +289,7 @@ func (s *Sandbox) Bind(binding protocol.Binding, network NetworkHooks) error {
 		return fmt.Errorf("format the host keys: %w", err)
 	}
 	request.Files = append(request.Files, hostKeys...)
+	s.addHardware(request, binding)
 	if HasIDRanges() {
 		s.interceptor.SetTimeCorrection(s.newTimeCorrection(slices.Clone(request.Files), s.options.Layout.GetFileTime(binding)).correctTimes)
 	}
@@ -301,7 +306,10 @@ func (s *Sandbox) Bind(binding protocol.Binding, network NetworkHooks) error {
 		fileTime := unix.Timespec{Sec: int64(request.FileTime)}
 		_ = unix.UtimesNanoAt(directory, ".", []unix.Timespec{fileTime, fileTime}, 0) // fails without root
 	})
-	return s.control.post(request)
+	if err := s.control.post(request); err != nil {
+		return err
+	}
+	return s.addInitialFiles(binding)
 }
 
 // selectKernel prefers the persona's kernel to the image's. The result is nil for the real one.

@@ -36,6 +36,8 @@ type sessionState struct {
 	// batch is the next request. It lacks only deltas.
 	batch  control.TakeDeltas
 	deltas []byte
+	// isPosted keeps sendBatch from waiting for applied deltas too.
+	isPosted bool
 	// hasVolatileContent is set if deltas replaces a file's content.
 	hasVolatileContent bool
 
@@ -123,7 +125,7 @@ func (s *sessionState) sendBatch() error {
 		}
 		descriptors = append(descriptors, int(file.Fd()))
 	}
-	if request.IsExpected {
+	if request.IsExpected || s.isPosted {
 		return s.sandbox.control.post(&request, descriptors...)
 	}
 	defer s.sandbox.appliedDeltas.beginInterval()()

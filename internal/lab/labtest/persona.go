@@ -65,6 +65,6 @@ func computePersonaKey(t testing.TB, options lab.Options) string {
 	digest := sha256.New()
 	_, err = io.Copy(digest, executable)
 	testenv.RequireNoError(t, err)
-	fmt.Fprintln(digest, imagePath, imageInfo.ModTime().UnixNano(), string(bootID), runtime.NumCPU(), os.Geteuid(), options.Real, options.AllServices, options.ListDecoyProtocols())
+	fmt.Fprintln(digest, imagePath, imageInfo.ModTime().UnixNano(), string(bootID), runtime.NumCPU(), os.Geteuid(), options.Real, options.Variety, options.AllServices, options.ListDecoyProtocols())
 	return fmt.Sprintf("%.8x", digest.Sum(nil))
 }

@@ -113,11 +113,11 @@ func (a *restoredSession) installConversation() {
 }
 
 // findIdentity fails if current cannot serve the session of binding.
-func (s *server) findIdentity(current *settings, binding protocol.Binding) (*persona.Identity, error) {
+func (s *server) findIdentity(current *settings, binding protocol.Binding) (*persona.Identity, *persona.Role, error) {
 	if current.findPersona(binding.Persona) == nil || current.adapters[binding.GetAttackerProtocol()] == nil {
-		return nil, fmt.Errorf("the inventory no longer has persona %q or protocol %q", binding.Persona, binding.GetAttackerProtocol())
+		return nil, nil, fmt.Errorf("the inventory no longer has persona %q or protocol %q", binding.Persona, binding.GetAttackerProtocol())
 	}
-	return s.identities.Get(current.findPersona(binding.Persona), binding.Target.Addr())
+	return s.selectIdentity(current, binding)
 }
 
 // selectSwitch prefers that of the former owner.
@@ -134,7 +134,7 @@ func (a *restoredSession) restoreConnection(s *server) (*connection, error) {
 		current.deployment.ReturnTTL = a.origin.returnTTL
 	}
 	sessionID, idErr := record.Parse(binding.SessionID)
-	identity, err := s.findIdentity(current, binding)
+	identity, role, err := s.findIdentity(current, binding)
 	if err := errors.Join(idErr, err); err != nil {
 		return nil, err
 	}
@@ -154,7 +154,7 @@ func (a *restoredSession) restoreConnection(s *server) (*connection, error) {
 		return nil, errors.Join(err, socket.SetLinger(0), socket.Close())
 	}
 	c := s.newConnection(s.moves.ctx, current, socket, binding, log)
-	c.identity, a.resumeLog = identity, resumeLog
+	c.identity, c.role, a.resumeLog = identity, role, resumeLog
 	c.socket.queue.restoreChunks(state.socket.Output)
 	if c.socket.Conn, a.startSocket, err = s.gate.Restore(socket, state.socket, &c.socket); err != nil {
 		c.releaseLog()

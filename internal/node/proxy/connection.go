@@ -36,6 +36,7 @@ type connection struct {
 	settings *settings
 	profile  profile
 	identity *persona.Identity
+	role     *persona.Role // nil if the address has none
 	adapter  protocol.Adapter
 	binding  protocol.Binding
 	tcp      *net.TCPConn
@@ -165,7 +166,7 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 	case probeRelayed:
 		defer time.AfterFunc(relayedProbeTimeout, func() { c.abortSession(errProbeTimeout) }).Stop()
 	}
-	if c.identity, err = c.server.identities.Get(c.profile.persona, c.binding.Target.Addr()); err != nil {
+	if c.identity, c.role, err = c.server.selectIdentity(c.settings, c.binding); err != nil {
 		slog.Error("no identity", "target", c.binding.Target, "error", err)
 		return err.Error()
 	}
@@ -181,6 +182,7 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 
 	defer c.flushPlaintext()
 	defer c.countDeparture()
+	c.binding.IsVaried = c.Persona().Variety && c.settings.servesInOneSlot(c.binding.Persona, []string{c.binding.Protocol})
 	c.bindListeners()
 	c.joinVisit()
 	defer c.leaveVisit()
@@ -232,6 +234,18 @@ func (c *connection) reportPanic(cause any) string {
 	slog.Error("session panicked", "session", c.binding.SessionID, "cause", cause, "stack", string(debug.Stack()))
 	return fmt.Sprint("panic: ", cause)
 }
+
+func (s *server) selectIdentity(current *settings, binding protocol.Binding) (_ *persona.Identity, role *persona.Role, _ error) {
+	description, address := current.findPersona(binding.Persona), binding.Target.Addr()
+	if len(description.Roles) > 0 {
+		role = s.identities.SelectRole(description, address, current.deployment.ListAddressProtocols(address))
+	}
+	identity, err := s.identities.GetWithRole(description, role, address)
+	return identity, role, err
+}
+
+// getRole supplies protocol.Binding.Role.
+func (c *connection) getRole() *persona.Role { return c.role }
 
 func (c *connection) Persona() *persona.Persona   { return c.profile.persona }
 func (c *connection) Identity() *persona.Identity { return c.identity }

@@ -71,7 +71,7 @@ func (c *connection) openLease(ctx context.Context, request pool.Request) (*pool
 
 // addCallbacks completes a request, which is stored as plain data.
 func (r *relay) addCallbacks(request pool.Request) pool.Request {
-	request.EncodeHostKeys = r.encodeHostKeys
+	request.EncodeHostKeys, request.GetRole = r.encodeHostKeys, r.getRole
 	request.HandleSuspicion = r.wakeMachine
 	return request
 }

@@ -122,7 +122,7 @@ func (c *connection) openAccountQuery(state visit.State, query protocol.AccountQ
 	if state.HasSlot() {
 		return c.openInSlot(state, pool.Request{AccountQuery: &query}, -c.visit.queryCount)
 	}
-	request := pool.Request{Tier: protocol.Cheap, Binding: c.binding, Exclude: c.appendExternalDecoys(nil)}
+	request := pool.Request{Tier: protocol.Cheap, Binding: c.binding, GetRole: c.getRole, Exclude: c.appendExternalDecoys(nil)}
 	request.Binding.Leg, request.Binding.Login = -c.visit.queryCount, protocol.Login{User: query.User}
 	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
 	defer cancel()

@@ -2,6 +2,7 @@ package mysql
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -100,6 +101,10 @@ func (s *session) evaluateConstant(statement *sql.Statement) (result, bool) {
 		key = showTablesPrefix + s.database
 	}
 	recorded, found := s.replies[key]
+	if database := s.binding.GetRoleDatabase(); found && database != "" && key == databasesQuery {
+		index, _ := slices.BinarySearch(sql.ListFirstCells(recorded.Rows), database)
+		recorded.Rows = slices.Insert(slices.Clip(recorded.Rows), index, []*string{&database})
+	}
 	// The column of an expression is named as it was typed, but not that of TRUE.
 	if strings.ContainsAny(name, "(@") && len(recorded.Columns) == 1 {
 		recorded.Columns = []mysql.Column{nameColumn(recorded.Columns[0], name)}

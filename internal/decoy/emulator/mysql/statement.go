@@ -88,14 +88,15 @@ func (s *session) selectDatabase(name string) (result, error) {
 	if !databasePattern.MatchString(name) || strings.HasSuffix(strings.ToLower(name), "_schema") {
 		return result{}, sql.ErrUnsupported
 	}
-	if s.tables[name] == nil {
+	isSeeded := name == s.binding.GetRoleDatabase()
+	if s.tables[name] == nil && !isSeeded {
 		return result{}, newUnknownDatabaseError(name)
 	}
 	// Temporary tables and statements belong to a database; the session has one set.
 	if name != s.database && (s.store.HasCreatedTable() || len(s.statements) > 0) {
 		return result{}, sql.ErrUnsupported
 	}
-	s.database, s.store.PermanentTables = name, s.tables[name]
+	s.database, s.store.PermanentTables, s.store.HasUnlistedTables = name, s.tables[name], isSeeded
 	return result{stateChanges: encodeStateChange(mysql.ChangeSchema, name)}, nil
 }
 

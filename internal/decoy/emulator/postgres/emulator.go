@@ -103,7 +103,9 @@ func (e *emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
 		settings: map[string]string{}, reportedSettings: map[string]string{},
 		statements: map[string]*prepared{}, portals: map[string]*portal{},
 	}
-	if s.store.PermanentTables = e.tables[login.Database]; s.store.PermanentTables == nil {
+	s.roleDatabase = binding.GetRoleDatabase()
+	s.store.HasUnlistedTables = s.roleDatabase != "" && s.roleDatabase == login.Database
+	if s.store.PermanentTables = e.tables[login.Database]; s.store.PermanentTables == nil && !s.store.HasUnlistedTables {
 		if e.hasDatabase(login.Database) {
 			return s.refuseConnection(), nil
 		}

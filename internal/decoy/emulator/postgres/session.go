@@ -45,8 +45,10 @@ type session struct {
 	pid            int
 	// roleOffset is the number of OIDs that the login takes beyond those of the learner's.
 	roleOffset int
-	store      *sql.Store
-	output     sql.Output
+	// roleDatabase is the result of protocol.Binding.GetRoleDatabase.
+	roleDatabase string
+	store        *sql.Store
+	output       sql.Output
 
 	// settings and reportedSettings have lowercase names.
 	settings, reportedSettings map[string]string

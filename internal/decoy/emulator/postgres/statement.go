@@ -128,6 +128,10 @@ func (s *session) evaluateConstant(statement *sql.Statement) (result, bool) {
 		return newScalar(name, postgres.OIDTimestampTZ, new(s.transactionTime.UTC().Format(timestampLayout))), s.printsUTC() && s.status == statusIdle
 	}
 	recorded, found := s.replies[statement.Key]
+	if found && s.roleDatabase != "" && strings.HasPrefix(statement.Key, databasesQuery) {
+		recorded.Rows = append(slices.Clip(recorded.Rows), []*string{&s.roleDatabase})
+		recorded.Tag = fmt.Sprint("SELECT ", len(recorded.Rows))
+	}
 	return recorded, found
 }
 

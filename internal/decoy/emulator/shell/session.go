@@ -97,6 +97,10 @@ func (e emulator) OpenWithSinkhole(binding protocol.Binding, sinkhole decoy.Sink
 		defer s.mutex.Unlock()
 		s.advance(nil)
 	})
+	if err := s.system.AddVariety(); err != nil {
+		s.system.Close()
+		return nil, fmt.Errorf("add the files of the address's role: %w", err)
+	}
 	s.queueOutput(shell.NewGreeting())
 	s.markImmediate(0, 0)
 	return probedConn{shell.DeferEmulatorCloses(s), s, s.system.Task}, nil

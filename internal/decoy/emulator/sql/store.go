@@ -69,6 +69,8 @@ type table struct {
 type Store struct {
 	// PermanentTables exist on the real server, but the store lacks their rows.
 	PermanentTables NameSet
+	// HasUnlistedTables is set in the database of a role, whose seed only the real server runs.
+	HasUnlistedTables bool
 	// InputChanges reverts the current input, with its commits and rollbacks.
 	InputChanges undo.Log
 
@@ -130,6 +132,9 @@ func (s *Store) Rollback() {
 
 // Execute runs a statement for which UsesTable is true.
 func (s *Store) Execute(statement *Statement) (Result, error) {
+	if s.HasUnlistedTables {
+		return Result{}, ErrUnsupported
+	}
 	if statement.Kind == CreateTable {
 		return Result{}, s.createTable(statement)
 	}
@@ -164,7 +169,7 @@ func (s *Store) Describe(statement *Statement) (Result, error) {
 	switch {
 	case statement.Kind == CreateTable:
 		return Result{}, nil
-	case t == nil && !s.PermanentTables.Contains(statement.Table.Text):
+	case t == nil && !s.HasUnlistedTables && !s.PermanentTables.Contains(statement.Table.Text):
 		return Result{}, ErrUndefinedTable
 	case t == nil || !t.acceptsValues(statement):
 		return Result{}, ErrUnsupported

@@ -173,10 +173,12 @@ type Bind struct {
 	FileTime int
 	// Files are created or overwritten.
 	Files []File
+	// SystemDirectory, unless it is empty, is the entry of the image's /sys that covers /sys/devices/system.
+	SystemDirectory string
 }
 
 func (r *Bind) listFields() (requestCode, []any) {
-	return codeBind, []any{&r.Hostname, &r.BootTime, &r.LastPID, &r.FileTime, &r.Files}
+	return codeBind, []any{&r.Hostname, &r.BootTime, &r.LastPID, &r.FileTime, &r.Files, &r.SystemDirectory}
 }
 
 // Reset kills all programs and removes all files that Boot did not create. It fails

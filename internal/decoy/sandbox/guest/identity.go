@@ -22,6 +22,11 @@ func (g *guest) bindIdentity(binding *control.Bind) error {
 			return err
 		}
 	}
+	if binding.SystemDirectory != "" {
+		if err := g.attachSystemDirectory(binding.SystemDirectory); err != nil {
+			return err
+		}
+	}
 	g.fileTime = int64(binding.FileTime)
 	err := errors.Join(g.createFiles(binding.Files), g.setFileTimes(binding.Files), g.setFileTimes(g.skeleton))
 	if g.isRestored {

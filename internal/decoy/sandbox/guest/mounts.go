@@ -47,6 +47,8 @@ type rootDescriptors struct {
 	upper int
 	// synthetic and readOnlySynthetic are two mounts of the synthetic files.
 	synthetic, readOnlySynthetic int
+	// imageSys is the image's /sys, which has the files of package hardware.
+	imageSys int
 }
 
 // buildRoot assembles the new root, except for /proc, and makes it the working

@@ -25,11 +25,10 @@ func (g *guest) mountSys(mounts map[string]int) error {
 	if err := stageProcFiles(mounts); err != nil {
 		return err
 	}
-	system, err := cloneTree(unix.AT_FDCWD, "sys/system") // the files of package hardware
-	if err != nil {
+	var err error
+	if g.root.imageSys, err = openPath("sys"); err != nil {
 		return err
 	}
-	defer unix.Close(system)
 	entries, err := os.ReadDir(source)
 	isSynthetic := map[string]bool{}
 	for _, entry := range entries {
@@ -46,6 +45,16 @@ func (g *guest) mountSys(mounts map[string]int) error {
 	if err != nil {
 		return fmt.Errorf("mount /sys: %w", err)
 	}
+	return g.attachSystemDirectory("system")
+}
+
+// attachSystemDirectory covers an earlier one, because an unmount waits for all processors of the host.
+func (g *guest) attachSystemDirectory(name string) error {
+	system, err := cloneTree(g.root.imageSys, name)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(system)
 	return attachReadOnly(system, "sys/devices/system")
 }
 

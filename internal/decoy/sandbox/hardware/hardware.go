@@ -8,17 +8,14 @@ import (
 	"strings"
 )
 
-// CPUCount is the number of CPUs, each a core of one socket.
-const CPUCount = 4
-
 const x86InfoFormat = `processor	: %[1]d
 vendor_id	: AuthenticAMD
 cpu family	: 23
 model		: 49
-model name	: AMD EPYC-Rome Processor
+model name	: %[3]s
 stepping	: 0
 microcode	: 0x1000065
-cpu MHz		: 2445.406
+cpu MHz		: %.3[4]f
 cache size	: 512 KB
 physical id	: 0
 siblings	: %[2]d
@@ -36,7 +33,7 @@ flags		: fpu vme de pse tsc msr pae mce cx8 apic sep mtrr pge mca cmov pat pse36
 	`perfctr_core ssbd ibrs ibpb stibp vmmcall fsgsbase bmi1 avx2 smep bmi2 rdseed adx smap clflushopt clwb sha_ni xsaveopt xsavec ` +
 	`xgetbv1 clzero xsaveerptr wbnoinvd arat umip rdpid
 bugs		: sysret_ss_attrs spectre_v1 spectre_v2 spec_store_bypass retbleed
-bogomips	: 4890.81
+bogomips	: %[5]s
 TLB size	: 1024 4K pages
 clflush size	: 64
 cache_alignment	: 64
@@ -57,14 +54,14 @@ CPU revision	: 1
 `
 
 // FormatCPUInfo returns the contents of /proc/cpuinfo.
-func FormatCPUInfo() string {
+func (m Machine) FormatCPUInfo() string {
 	format := x86InfoFormat
 	if runtime.GOARCH == "arm64" {
 		format = armInfoFormat
 	}
 	var info strings.Builder
-	for cpu := range CPUCount {
-		fmt.Fprintf(&info, format, cpu, CPUCount)
+	for cpu := range m.CPUCount {
+		fmt.Fprintf(&info, format, cpu, m.CPUCount, m.CPU.Name, m.CPU.MHz, m.CPU.GetBogoMIPS())
 	}
 	return info.String()
 }
@@ -77,7 +74,7 @@ const memoryCounters = `MemTotal MemFree MemAvailable Buffers Cached SwapCached 
 
 // FormatMemoryInfo returns /proc/meminfo of Linux 6.1, with 0 for each varying counter.
 func FormatMemoryInfo() string {
-	constants := map[string]int64{"MemTotal": 8138264, "CommitLimit": 4069132, "VmallocTotal": 34359738367, "Hugepagesize": 2048}
+	constants := map[string]int64{"MemTotal": Default.MemoryKiB, "CommitLimit": Default.MemoryKiB / 2, "VmallocTotal": 34359738367, "Hugepagesize": 2048}
 	var info strings.Builder
 	for name := range strings.FieldsSeq(memoryCounters) {
 		unit := " kB"
@@ -96,7 +93,7 @@ var caches = []struct {
 }{{1, "Data", 32, 8}, {1, "Instruction", 32, 8}, {2, "Unified", 512, 8}, {3, "Unified", 16384, 16}}
 
 // ListSystemFiles returns the contents of /sys/devices/system, by relative path.
-func ListSystemFiles() map[string]string {
+func (m Machine) ListSystemFiles() map[string]string {
 	const lineSize = 64
 	files := map[string]string{}
 	addFiles := func(directory string, values map[string]any) {
@@ -104,7 +101,7 @@ func ListSystemFiles() map[string]string {
 			files[directory+"/"+name] = fmt.Sprintln(value)
 		}
 	}
-	allList, allMask := fmt.Sprint("0-", CPUCount-1), fmt.Sprintf("%x", 1<<CPUCount-1)
+	allList, allMask := fmt.Sprint("0-", m.CPUCount-1), fmt.Sprintf("%x", 1<<m.CPUCount-1)
 	addFiles("clocksource/clocksource0", map[string]any{"current_clocksource": "kvm-clock", "available_clocksource": "kvm-clock tsc acpi_pm "})
 	addFiles("node", map[string]any{"online": 0, "possible": 0, "node0/cpulist": allList, "node0/cpumap": allMask})
 	addFiles("cpu", map[string]any{"online": allList, "possible": allList, "present": allList, "offline": "", "isolated": "", "kernel_max": 8191})
@@ -117,7 +114,7 @@ func ListSystemFiles() map[string]string {
 	for name := range strings.FieldsSeq("gather_data_sampling itlb_multihit l1tf mds meltdown mmio_stale_data srbds tsx_async_abort") {
 		addFiles("cpu/vulnerabilities", map[string]any{name: "Not affected"})
 	}
-	for cpu := range CPUCount {
+	for cpu := range m.CPUCount {
 		ownList, ownMask := fmt.Sprint(cpu), fmt.Sprintf("%x", 1<<cpu)
 		addFiles(fmt.Sprintf("cpu/cpu%d/topology", cpu), map[string]any{
 			"core_id": cpu, "physical_package_id": 0, "core_siblings": allMask, "core_siblings_list": allList,

@@ -64,9 +64,12 @@ func readAdditions() map[string][]byte {
 		}
 		return nil
 	})
-	// The guest binds this directory before it covers /sys.
-	for name, content := range hardware.ListSystemFiles() {
-		files["sys/system/"+name] = []byte(content)
+	// The guest binds one of these directories on /sys/devices/system.
+	for _, cpuCount := range hardware.CPUCounts {
+		machine := hardware.Machine{CPUCount: cpuCount}
+		for name, content := range machine.ListSystemFiles() {
+			files[path.Join("sys", machine.GetSystemDirectory(), name)] = []byte(content)
+		}
 	}
 	return files
 }

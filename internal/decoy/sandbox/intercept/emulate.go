@@ -1,6 +1,7 @@
 package intercept
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"path"
@@ -19,6 +20,11 @@ func newErrorResponse(err error) response {
 	errors.As(err, &errno)
 	return response{NegativeErrno: -int32(errno)}
 }
+
+// SetHardware replaces hardware.Default.
+func (h *Handler) SetHardware(machine hardware.Machine) { h.machine.Store(&machine) }
+
+func (h *Handler) getHardware() hardware.Machine { return *cmp.Or(h.machine.Load(), &hardware.Default) }
 
 // readKernelLog answers syslog(2).
 func (h *Handler) readKernelLog(caller *process, arguments [6]uint64) response {
@@ -63,8 +69,9 @@ func (p *process) openEntry(name string) (int, error) {
 
 // describeFileSystem answers statfs(2) on the sandbox's overlay as for a disk that
 // also holds the image.
-func (p *process) describeFileSystem(arguments [6]uint64) response {
-	const blockCount, reservedBlockCount, imageBlockCount, inodeCount, imageInodeCount = 10_263_104, 526_342, 562_117, 2_621_440, 41_873
+func (p *process) describeFileSystem(machine hardware.Machine, arguments [6]uint64) response {
+	const imageInodeCount = 41_873
+	blockCount, reservedBlockCount, inodeCount := machine.CountBlocks(), machine.CountReservedBlocks(), machine.CountInodes()
 	target, origin := p.readPath(arguments[0]), "cwd"
 	if path.IsAbs(target) {
 		origin = "root"
@@ -81,10 +88,10 @@ func (p *process) describeFileSystem(arguments [6]uint64) response {
 	defer unix.Close(file)
 	var usage unix.Statfs_t
 	err = unix.Fstatfs(file, &usage)
-	if err != nil || usage.Type != unix.OVERLAYFS_SUPER_MAGIC || usage.Blocks > blockCount/2 {
+	if err != nil || usage.Type != unix.OVERLAYFS_SUPER_MAGIC || usage.Blocks > hardware.Default.CountBlocks()/2 {
 		return continueResponse
 	}
-	usedBlockCount, usedInodeCount := imageBlockCount+usage.Blocks-usage.Bfree, imageInodeCount+usage.Files-usage.Ffree
+	usedBlockCount, usedInodeCount := machine.UsedBlockCount+usage.Blocks-usage.Bfree, imageInodeCount+usage.Files-usage.Ffree
 	if usage.Bfree == 0 {
 		usedBlockCount = blockCount - reservedBlockCount
 	}
@@ -94,9 +101,9 @@ func (p *process) describeFileSystem(arguments [6]uint64) response {
 	return response{}
 }
 
-// reportAffinity answers sched_getaffinity(2), which nproc counts, with the CPUs of package hardware.
-func (p *process) reportAffinity(arguments [6]uint64) response {
-	mask := binary.NativeEndian.AppendUint64(nil, 1<<hardware.CPUCount-1)
+// reportAffinity answers sched_getaffinity(2), which nproc counts, with the CPUs of machine.
+func (p *process) reportAffinity(machine hardware.Machine, arguments [6]uint64) response {
+	mask := binary.NativeEndian.AppendUint64(nil, 1<<machine.CPUCount-1)
 	if int(uint32(arguments[1])) < len(mask) {
 		return continueResponse
 	}

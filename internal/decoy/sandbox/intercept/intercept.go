@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"decoysplice/internal/decoy/sandbox/control"
+	"decoysplice/internal/decoy/sandbox/hardware"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 )
@@ -60,6 +61,7 @@ type Handler struct {
 
 	// systemName is nil while uname(2) needs no change.
 	systemName   atomic.Pointer[unix.Utsname]
+	machine      atomic.Pointer[hardware.Machine]
 	correctTimes atomic.Pointer[func(FileTimes) FileTimes]
 
 	destinationStart sync.Once
@@ -262,17 +264,19 @@ func (h *Handler) decideCall(call notification, isPending func() bool) response 
 	case call.Number == unix.SYS_SYSLOG:
 		return h.readKernelLog(caller, call.Arguments)
 	case call.Number == unix.SYS_SCHED_GETAFFINITY:
-		return caller.reportAffinity(call.Arguments)
+		return caller.reportAffinity(h.getHardware(), call.Arguments)
 	case call.Number == unix.SYS_UNAME:
 		return h.reportSystemName(caller, call.Arguments)
 	case call.Number == unix.SYS_CONNECT || call.Number == unix.SYS_SENDTO:
 		h.prepareDestination(caller, call)
 	case call.Number == unix.SYS_SOCKET:
-		h.PrepareConnection(caller.getName(), netip.AddrPort{})
+		if !caller.isScript() { // A script may be the one that starts the server.
+			h.PrepareConnection(caller.getName(), netip.AddrPort{})
+		}
 	case call.Number == unix.SYS_STATX:
 		return h.answerStatx(caller, call.Arguments)
 	case call.Number == unix.SYS_STATFS:
-		return caller.describeFileSystem(call.Arguments)
+		return caller.describeFileSystem(h.getHardware(), call.Arguments)
 	case call.Number == unix.SYS_SETHOSTNAME:
 		return h.setHostname(caller, call.Arguments)
 	case call.Number == unix.SYS_IOCTL:

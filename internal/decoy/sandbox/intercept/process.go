@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -82,3 +83,8 @@ func (p *process) readMemory(address, size int64) []byte {
 func (p *process) writeMemory(address int64, data []byte) {
 	_, _ = unix.Pwrite(p.memory, data, address)
 }
+
+var guestSession = regexp.MustCompile(`\nNSsid:.*\t1\n`)
+
+// isScript reports whether p is in the session of the sandbox's process 1, as the machine's own scripts are.
+func (p *process) isScript() bool { return guestSession.MatchString(p.readFile("status")) }

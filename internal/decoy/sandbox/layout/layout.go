@@ -132,14 +132,13 @@ func (l *Layout) ListSkeleton() []control.File {
 	files = append(files,
 		newFile("1/mountinfo", 0o444, 0, mountInfo),
 		newFile("locks", 0o444, 0, ""), // the real one shows the host's open file description locks
-		newFile("cpuinfo", 0o444, 0, hardware.FormatCPUInfo()),
 		newFile("swaps", 0o444, 0, "Filename\t\t\t\tType\t\tSize\t\tUsed\t\tPriority\n"),
 		newFile("mounts", 0o444, 0, mounts),
 		newFile("cmdline", 0o444, 0, kernelCommandLine+"\n"),
 		newFile(control.BootIDPath, 0o444, 0, ""),
 		newDirectory(control.SysPath, 0o555),
 		newDirectory(control.EmptyPath, 0o555))
-	return append(files, listDiskFiles()...)
+	return slices.Concat(files, listDiskFiles(), ListHardwareFiles(hardware.Default))
 }
 
 // DerivePasswordHash returns root's initial entry in /etc/shadow. It has the form of a

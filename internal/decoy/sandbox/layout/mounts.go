@@ -2,10 +2,10 @@ package layout
 
 import (
 	"fmt"
-	"path"
 	"strings"
 
 	"decoysplice/internal/decoy/sandbox/control"
+	"decoysplice/internal/decoy/sandbox/hardware"
 )
 
 // mountTable is that of a virtual machine with one disk. The ids are the indexes
@@ -37,18 +37,28 @@ func formatMountTables() (mounts, mountInfo string) {
 	return short.String(), long.String()
 }
 
-// listDiskFiles returns /proc/partitions, and the part of /sys that lsblk reads.
+const blockDirectory = control.SysPath + "/block/"
+
+var diskNames = []string{"vda", "vda/vda1"}
+
+// listDiskFiles returns the constant part of /sys that lsblk reads.
 func listDiskFiles() []control.File {
-	const block, numbers = control.SysPath + "/block/", control.SysPath + "/dev/block/"
+	const block, numbers = blockDirectory, control.SysPath + "/dev/block/"
 	files := []control.File{newDirectory(block, 0o755), newDirectory(control.SysPath+"/dev", 0o755), newDirectory(numbers, 0o755)}
-	partitions := "major minor  #blocks  name\n\n"
-	for minor, name := range []string{"vda", "vda/vda1"} {
-		number, sectorCount := fmt.Sprint("254:", minor), 83886080-4096*minor
-		partitions += fmt.Sprintf(" 254 %8d %10d %s\n", minor, sectorCount/2, path.Base(name))
+	for minor, name := range diskNames {
+		number := fmt.Sprint("254:", minor)
 		files = append(files, newDirectory(block+name, 0o755), newSymlink(numbers+number, "../../block/"+name),
-			newFile(block+name+"/dev", 0o444, 0, number+"\n"), newFile(block+name+"/size", 0o444, 0, fmt.Sprintln(sectorCount)),
-			newFile(block+name+"/ro", 0o444, 0, "0\n"))
+			newFile(block+name+"/dev", 0o444, 0, number+"\n"), newFile(block+name+"/ro", 0o444, 0, "0\n"))
 	}
-	return append(files, newFile("partitions", 0o444, 0, partitions), newFile(block+"vda/removable", 0o444, 0, "0\n"),
+	return append(files, newFile(block+"vda/removable", 0o444, 0, "0\n"),
 		newFile(block+"vda/vda1/partition", 0o444, 0, "1\n"), newFile(block+"vda/vda1/start", 0o444, 0, "2048\n"))
+}
+
+// ListHardwareFiles returns the synthetic files that depend on machine.
+func ListHardwareFiles(machine hardware.Machine) []control.File {
+	files := []control.File{newFile("cpuinfo", 0o444, 0, machine.FormatCPUInfo()), newFile("partitions", 0o444, 0, machine.FormatPartitions())}
+	for minor, name := range diskNames {
+		files = append(files, newFile(blockDirectory+name+"/size", 0o444, 0, fmt.Sprintln(machine.CountSectors(minor))))
+	}
+	return files
 }

@@ -46,25 +46,11 @@ var daemons = []process{
 	{sshdPID, "sshd", "/usr/sbin/sshd", "sshd: /usr/sbin/sshd -D [listener] 0 of 10-100 startups", "ssh", "root", 93, 15432, 9340},
 }
 
-// The names of kernel threads, in the order of their PIDs. "-" is a PID that is no
-// longer used. A workqueue's thread has the suffix "!" at normal and "<" at high priority.
-const (
-	earlyThreads = `kthreadd rcu_gp< rcu_par_gp< slub_flushwq< netns< - kworker/0:0H< - mm_percpu_wq< rcu_tasks_kthre! rcu_tasks_rude_!
-		rcu_tasks_trace! ksoftirqd/0 rcu_preempt! migration/0 - cpuhp/0`
-	threadsOfCPU = " cpuhp/%[1]d migration/%[1]d ksoftirqd/%[1]d - kworker/%[1]d:0H<"
-	lateThreads  = ` - kdevtmpfs inet_frag_wq< kauditd khungtaskd oom_reaper writeback< kcompactd0 ksmd khugepaged kintegrityd< kblockd<
-		blkcg_punt_bio< - kswapd0 - - kthrotld< - mld< ipv6_addrconf< - - kstrp< - - jbd2/vda1-8 ext4-rsv-conver< kworker/0:2! kworker/u8:1!`
-)
-
-func listKernelThreads() (threads []process) {
-	names := earlyThreads
-	for cpu := 1; cpu < hardware.CPUCount; cpu++ {
-		names += fmt.Sprintf(threadsOfCPU, cpu)
-	}
-	for index, name := range strings.Fields(names + lateThreads) {
-		if name != "-" {
-			threads = append(threads, process{pid: 2 + index, name: name, user: "root", startTicks: initProcess.startTicks})
-		}
+// listKernelThreads gives a workqueue's thread the suffix "!" at normal and "<" at high priority.
+func listKernelThreads(machine hardware.Machine) (threads []process) {
+	for _, thread := range machine.ListKernelThreads() {
+		name := thread.Name + map[string]string{"I": "!", "I<": "<"}[thread.State]
+		threads = append(threads, process{pid: thread.PID, name: name, user: "root", startTicks: initProcess.startTicks})
 	}
 	return threads
 }
@@ -93,7 +79,7 @@ func (i Imitations) FindPIDs(host hostmodel.Host, protocolName string) (firstPID
 
 // ListProcesses returns the files of each synthetic process but process 1.
 func (l *Layout) ListProcesses(host hostmodel.Host, imitations Imitations) (files []control.File) {
-	for _, p := range slices.Concat(listKernelThreads(), daemons) {
+	for _, p := range slices.Concat(listKernelThreads(host.DeriveHardware()), daemons) {
 		isSSH := p.pid == sshdPID
 		if p.executable != "" {
 			p.pid += host.DeriveCronPID() - cronPID

@@ -34,9 +34,9 @@ func (f *fileSystem) formatCounters(name string, v *view, pid int, now time.Time
 	case "diskstats":
 		return v.host.FormatDiskStats(now)
 	case "interrupts":
-		return v.host.FormatInterrupts(f.cpuCount, now)
+		return v.host.FormatInterrupts(v.host.DeriveHardware().CPUCount, now)
 	case "softirqs":
-		return v.host.FormatSoftInterrupts(f.cpuCount, now)
+		return v.host.FormatSoftInterrupts(v.host.DeriveHardware().CPUCount, now)
 	case "cpu", "io", "memory":
 		return v.host.FormatPressure(name, now)
 	case "file-nr":

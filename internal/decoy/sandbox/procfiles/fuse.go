@@ -29,7 +29,6 @@ const (
 type fileSystem struct {
 	fuse.RawFileSystem
 	machineMemory           hostmodel.Memory
-	cpuCount                int
 	unboundView             view
 	initialCounters         map[string]string
 	sysNames                []string
@@ -70,7 +69,7 @@ func Mount(directory string) error {
 func newFileSystem() (*fileSystem, error) {
 	memory, err := hostmodel.ParseMemory(hardware.FormatMemoryInfo())
 	return &fileSystem{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(), machineMemory: memory, cpuCount: hardware.CPUCount, initialCounters: readCounterFiles(),
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), machineMemory: memory, initialCounters: readCounterFiles(),
 		unboundView: view{host: hostmodel.Host{BootTime: time.Now()}, kernel: hostmodel.GetKernel(protocol.Binding{}), seed: rand.Uint64()}, snapshots: map[uint64]string{},
 	}, err
 }

@@ -74,10 +74,10 @@ func (f *fileSystem) formatFile(name string, pid int) string {
 	case "meminfo":
 		return v.host.ComputeMemory(v.host.DeriveMeanMemory(f.machineMemory), now).String()
 	case "stat":
-		return v.host.FormatStat(f.cpuCount, now)
+		return v.host.FormatStat(v.host.DeriveHardware().CPUCount, now)
 	case "uptime":
 		uptime := now.Sub(v.host.BootTime).Seconds()
-		return fmt.Sprintf("%.2f %.2f\n", uptime, uptime*v.host.DeriveIdleRatio(f.cpuCount))
+		return fmt.Sprintf("%.2f %.2f\n", uptime, uptime*v.host.DeriveIdleRatio(v.host.DeriveHardware().CPUCount))
 	case "dev":
 		return v.formatDevices(readNetworkFile(name, pid), now)
 	case "sockstat":

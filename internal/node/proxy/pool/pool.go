@@ -14,6 +14,7 @@ import (
 
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/link"
+	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/visit"
 )
@@ -58,6 +59,8 @@ type Request struct {
 	PrefersWholeVM bool
 	// EncodeHostKeys, if not nil, supplies Binding.HostKeys.
 	EncodeHostKeys func() *protocol.HostKeys
+	// GetRole, if not nil, supplies Binding.Role.
+	GetRole func() *persona.Role
 	// Detachable permits Lease.Detach.
 	Detachable bool
 	// Exclude names decoys that must not be chosen. Their hosts are avoided
@@ -79,6 +82,9 @@ func (r Request) getClass() class {
 func (r Request) convertFor(target *member) link.OpenRequest {
 	if target.host.TakesHostKeys() && r.EncodeHostKeys != nil && r.Binding.Protocol == "ssh" {
 		r.Binding.HostKeys = r.EncodeHostKeys()
+	}
+	if r.Binding.IsVaried && r.GetRole != nil {
+		r.Binding.Role = r.GetRole()
 	}
 	if target.Tier == protocol.Cheap {
 		r.Binding.Kernel = nil // its host has the persona

@@ -28,25 +28,29 @@ func (s *System) FindAccount(name string) (account profile.Account, exists bool)
 // LogIn sets Account, which it creates if need be. It must follow the deltas of earlier
 // logins, whose accounts determine the UID. Only its first call has an effect.
 func (s *System) LogIn() {
-	const firstUserID, lastUserID = 1000, 60000
 	if s.Account.Name != "" {
 		return
 	}
 	account, exists := s.FindAccount(s.Binding.Login.User)
 	if !exists {
-		id := firstUserID
-		for _, other := range slices.Concat(s.Profile.Accounts, s.addedAccounts) {
-			if other.UID < lastUserID {
-				id = max(id, other.UID+1)
-			}
-		}
 		operation := statedelta.Operation{Kind: statedelta.AddAccount, User: account.Name, StartTime: s.FileSystem.GetTime()}
-		operation.UID = uint32(id)
+		operation.UID = uint32(s.findUnusedID())
 		s.RunSilently(func() { s.FileSystem.Record(operation) })
 		_ = s.ApplyOperations([]statedelta.Operation{operation}) // AddAccount cannot fail.
 		account, _ = s.FindAccount(account.Name)
 	}
 	s.Account, s.FileSystem.UID, s.FileSystem.GID = account, account.UID, account.GID
+}
+
+func (s *System) findUnusedID() int {
+	const firstUserID, lastUserID = 1000, 60000
+	id := firstUserID
+	for _, other := range slices.Concat(s.Profile.Accounts, s.addedAccounts) {
+		if other.UID < lastUserID {
+			id = max(id, other.UID+1)
+		}
+	}
+	return id
 }
 
 // addAccount does what useradd does. A file that the persona lacks is skipped.

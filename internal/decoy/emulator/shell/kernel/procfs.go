@@ -44,7 +44,7 @@ func formatHundredths(fieldType string, value float64) text.Text {
 func (s *System) formatUptime() text.Text {
 	uptime, idleRatio := time.Since(s.Binding.BootTime).Seconds(), s.Profile.IdleRatio
 	if s.Profile.ModelCPUCount > 0 {
-		idleRatio = s.Identity.DeriveIdleRatio(s.Profile.ModelCPUCount)
+		idleRatio = s.Identity.DeriveIdleRatio(s.getHardware().CPUCount)
 	}
 	return text.Format("%s %s\n", formatHundredths(text.Seconds, uptime), formatHundredths(text.Duration, uptime*idleRatio))
 }
@@ -63,6 +63,14 @@ func (s *System) ListLoadAverages() []text.Text {
 		averages = append(averages, formatHundredths(text.Gauge, average))
 	}
 	return averages
+}
+
+// GetMemorySize returns MemTotal.
+func (s *System) GetMemorySize() int64 {
+	if s.Identity.IsVaried {
+		return s.getHardware().MemoryKiB
+	}
+	return s.Profile.Memory.GetValue("MemTotal")
 }
 
 // GetMemory returns the counters of /proc/meminfo.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"time"
 
 	"decoysplice/internal/decoy/emulator/scheduler"
@@ -17,6 +18,7 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/vfs"
 	"decoysplice/internal/decoy/emulator/undo"
 	"decoysplice/internal/decoy/hostmodel"
+	"decoysplice/internal/decoy/sandbox/hardware"
 	"decoysplice/internal/decoy/statedelta"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
@@ -50,6 +52,8 @@ type System struct {
 	// running is the process that Run has resumed, or nil.
 	running *Process
 
+	// getHardware caches hostmodel.Host.DeriveHardware.
+	getHardware func() hardware.Machine
 	// addedAccounts and pastLogins are those of the visit's logins.
 	addedAccounts []profile.Account
 	pastLogins    []hostmodel.PastLogin
@@ -73,6 +77,7 @@ type System struct {
 func NewSystem(recorded *profile.Profile, binding protocol.Binding, wake func()) *System {
 	s := &System{Profile: recorded, Binding: binding, Identity: profile.NewIdentity(binding), TempNames: shell.NewTempNames(binding), Task: scheduler.NewTask(), wake: wake}
 	s.Random = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, binding.Seed)))
+	s.getHardware = sync.OnceValue(s.Identity.DeriveHardware)
 	s.FileSystem = vfs.New(recorded.Root, binding.BootTime, s, &s.Changes)
 	for _, path := range recorded.HostnameFiles {
 		if node, err := s.FileSystem.Stat(s.FileSystem.Root, path); err == nil && node.Size > 0 {
@@ -81,6 +86,19 @@ func NewSystem(recorded *profile.Profile, binding protocol.Binding, wake func())
 		}
 	}
 	return s
+}
+
+// AddVariety gives a new system the users of its address and the files of its role, as a slot gets them.
+func (s *System) AddVariety() error {
+	const pageSize, blocksPerPage = 4096, 8
+	if !s.Identity.IsVaried {
+		return nil
+	}
+	if node, err := s.FileSystem.Stat(s.FileSystem.Root, "/proc/cpuinfo"); err == nil {
+		node.Size = int64(len(s.getHardware().FormatCPUInfo()))
+		node.BlockCount = (node.Size + pageSize - 1) / pageSize * blocksPerPage
+	}
+	return s.ApplyOperations(s.Identity.ListInitialOperations(s.Binding.Role, uint32(s.findUnusedID())))
 }
 
 // Close ends all processes and frees the file system.

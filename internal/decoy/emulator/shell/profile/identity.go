@@ -100,6 +100,9 @@ func MergeRecordings(first, second string) (template string, isMerged bool) {
 // Render returns the value of key for identity.
 func (p *Profile) Render(key string, identity Identity) (value text.Text, ok bool) {
 	template, ok := p.values[key]
+	if identity.IsVaried && ok && hardwareValues[key] != nil {
+		return text.New(hardwareValues[key](identity.DeriveHardware(), template.Data)), true
+	}
 	if !strings.Contains(template.Data, "{{") {
 		return template, ok
 	}

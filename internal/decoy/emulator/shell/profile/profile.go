@@ -73,7 +73,7 @@ type Profile struct {
 	Accounts []Account
 	Groups   []Group
 	Daemons  []Daemon
-	Mounts   []Mount
+	mounts   []Mount
 	// SessionDaemons holds the sshd processes that were started for the probing connection.
 	SessionDaemons []Daemon
 	// HostnameFiles lists the paths of the files that contain the host name.

@@ -121,6 +121,9 @@ func (p *Profile) ListDaemons(host hostmodel.Host) []Daemon {
 			daemons[index].PID += host.DeriveCronPID() - p.Daemons[cronIndex].PID
 		}
 	}
+	if host.IsVaried {
+		return replaceKernelThreads(daemons, host.DeriveHardware())
+	}
 	return daemons
 }
 
@@ -152,7 +155,7 @@ func (p *Profile) parseMounts() error {
 	lines := p.ListLines(key)
 	return parseRows(key, lines[min(1, len(lines)):], "", func(r *row) {
 		source, size, used, available, _, target := r.readString(), r.readNumber(10), r.readNumber(10), r.readNumber(10), r.readString(), r.readString()
-		p.Mounts = append(p.Mounts, Mount{source, size, used, available, target})
+		p.mounts = append(p.mounts, Mount{source, size, used, available, target})
 	})
 }
 

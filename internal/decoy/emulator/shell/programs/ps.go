@@ -63,7 +63,7 @@ func formatCommandLine(c *invocation, p kernel.ProcessStatus) text.Text {
 }
 
 func formatMemoryShare(c *invocation, p kernel.ProcessStatus) text.Text {
-	permille := int64(p.ResidentKiB) * 1000 / c.Profile.Memory.GetValue("MemTotal")
+	permille := int64(p.ResidentKiB) * 1000 / c.GetMemorySize()
 	return text.NewField(text.Gauge, fmt.Sprintf("%d.%d", permille/10, permille%10))
 }
 

@@ -104,7 +104,7 @@ func (c *invocation) formatMountTypes(mounts []profile.Mount) []string {
 
 func (c *invocation) selectMounts() (mounts []profile.Mount) {
 	if len(c.operands) == 0 {
-		return c.Profile.Mounts
+		return c.Profile.ListMounts(c.Identity.Host)
 	}
 	for operand := range c.visitOperands {
 		node, err := c.Stat(operand.Data)
@@ -114,7 +114,7 @@ func (c *invocation) selectMounts() (mounts []profile.Mount) {
 		}
 		var nearest profile.Mount
 		path := node.GetPath().Data + "/"
-		for _, mount := range c.Profile.Mounts {
+		for _, mount := range c.Profile.ListMounts(c.Identity.Host) {
 			if len(mount.Path) > len(nearest.Path) && strings.HasPrefix(path, strings.TrimSuffix(mount.Path, "/")+"/") {
 				nearest = mount
 			}

@@ -1,0 +1,1 @@
+run_sql "CREATE DATABASE \`$DATABASE\`; USE \`$DATABASE\`; $SEED"

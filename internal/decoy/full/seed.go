@@ -1,0 +1,21 @@
+package full
+
+import (
+	"context"
+	"log/slog"
+
+	"decoysplice/internal/decoy/hostmodel"
+	"decoysplice/internal/decoy/sandbox"
+	"decoysplice/internal/protocol"
+)
+
+// seedDatabase creates the database of binding's role on a new server. A seed that fails leaves it incomplete.
+func (d *installedDaemon) seedDatabase(ctx context.Context, box *sandbox.Sandbox, binding protocol.Binding) {
+	if d.seedScript == "" || binding.GetRoleDatabase() == "" {
+		return
+	}
+	seed := hostmodel.NewHost(binding).ExpandBait(binding.Role.SQLSeed)
+	if err := box.Run(ctx, d.buildCommand(d.seedScript, "DATABASE="+binding.Role.Database, "SEED="+seed), nil); err != nil && ctx.Err() == nil {
+		slog.Warn("the sql_seed of a role has failed", "role", binding.Role.Name, "program", d.program, "error", err)
+	}
+}
