@@ -8,7 +8,7 @@ duration_s: 70
 sessions: [[0, 40]]
 escalations: {percent_per_min: [[0, 300]]}
 targets: {zipf: 0.7}
-decoys: {cheap: {ssh: 12, telnet: 12, postgres: 12, mysql: 12}, all_services: true, full: 2, full_session_limit: 150}
+decoys: {cheap: {ssh: 12, telnet: 12, postgres: 12, mysql: 12}, all_services: true, variety: true, full: 2, full_session_limit: 150}
 think_ms: {uniform: [50, 400]}
 timeout_ms: 30000
 return_ttl_s: 600
@@ -77,8 +77,10 @@ scripts:
       - {exec: 'nproc', expect: '^(?P<cpus>\d+)$'}
       - {exec: 'grep MemTotal /proc/meminfo', expect: '^(?P<memory>MemTotal: +\d+ kB)$'}
       - {exec: 'tail -n 1 /etc/passwd', expect: '^(?P<account>.+)$'}
+      - {exec: 'ls /home', expect: '\A(?P<homes>(?s:.*))\z'}
       - {exec: 'factor 91', escalate: true, expect: '^91: 7 13$'}
       - {exec: 'nproc; grep MemTotal /proc/meminfo; tail -n 1 /etc/passwd', reads_state: true, expect: '\A{{cpus}}\n{{memory}}\n{{account}}\z'}
+      - {exec: 'ls /home', reads_state: true, expect: '\A{{homes}}\z'}
   postgres_then_ssh:
     protocol: postgres
     connections: {shell: ssh}

@@ -126,6 +126,8 @@ type Decoys struct {
 	FullSessionLimit int            `yaml:"full_session_limit"`
 	// AllServices gives the protocols of a server the same addresses.
 	AllServices bool `yaml:"all_services"`
+	// Variety gives each address its own hardware, users and bait.
+	Variety bool `yaml:"variety"`
 }
 
 // Rules holds the patterns that the front door and the checker each compile.
