@@ -59,10 +59,11 @@ Both saturated the cores and missed the stated load, so only the ratio says some
 
 `workloads/fleet.yaml` has Telnet, several services of one address and high-port downloads under seven faults.
 
-| Sessions | Violations | Checked | Handoffs within 20 ms, and 150 ms | CPU seconds: proxies, full hosts |
-|---|---|---|---|---|
-| 814 | 0 | 8,644 exchanges, 500 reads of state, 77 migrations | 93.9% and 100% of 131 | 33.1, 34.4 |
+| Variety | Sessions | Violations | Checked | Handoffs within 20 ms, and 150 ms | CPU seconds: proxies, full hosts |
+|---|---|---|---|---|---|
+| Off | 814 | 0 | 8,644 exchanges, 500 reads of state, 77 migrations | 93.9% and 100% of 131 | 33.1, 34.4 |
+| On, as shipped | 841 | 0 | 8,715 exchanges, 528 reads of state, 58 migrations | 95.5% and 100% of 134 | 30.6, 41.2 |
 
-The 10 sessions that a killed proxy lost had not logged in. An earlier run at a load average of 200 had no violation either,
+The sessions that ended with a proxy had not logged in. The killed full host ended 1 and 6 of its own. An earlier run at a load average of 200 had no violation either,
 but three handoffs missed their 5 s while a killed full host restarted on the same kernel. We did not find out why.
 The fleet's features were not measured at the peak's load.
