@@ -42,4 +42,5 @@ failing, and the watchdog does not take a stopped server for a hung slot.
 
 ## Cost
 
-`BenchmarkLateServer`, on eight cores of a busy AMD EPYC VM: the first PostgreSQL session in a shell's slot took 0.27 to 0.62 s, and MariaDB's 0.33 to 0.39 s.
+`BenchmarkLateServer`, on eight cores of a busy AMD EPYC VM: the first PostgreSQL session in a shell's slot took 0.21 to 0.24 s, and MariaDB's 0.19 to 0.30 s.
+Under more load they took up to 0.62 and 0.39 s. The shipped role's seed adds about 90 ms to PostgreSQL, and 30 to 190 ms to MariaDB, also in a slot from their own pools.

@@ -141,7 +141,7 @@ func (o Options) applyDefaults() Options {
 	o.HostTunnelPort = cmp.Or(o.HostTunnelPort, DefaultHostTunnelPort)
 	if len(o.CheapCounts) == 0 {
 		o.CheapCounts = map[string]int{}
-		for _, protocol := range ListAvailableProtocols() {
+		for _, protocol := range append(ListAvailableProtocols(), o.listServerProtocols()...) {
 			o.CheapCounts[protocol] = minCheapHostCount * o.CellCount
 		}
 	}

@@ -124,7 +124,7 @@ func checkDatabasesSeeEmulatedFile(v visitor) {
 	database := v.withService("mysql")
 	database.expectOnce("SELECT LOAD_FILE('/tmp/f'), LOAD_FILE('/root/f')", "shared\tNULL")
 	database.expectOnce("SELECT 'dumped' INTO DUMPFILE '/tmp/g'; CREATE TABLE t SELECT 8", "")
-	v.expectOnce("cat /tmp/g; mysql -Ne 'SELECT * FROM t' scratch", "dumped8")
+	v.expectOnce("cat /tmp/g; mysql -uroot -p"+database.Password+" -Ne 'SELECT * FROM t' scratch", "dumped8")
 	v.withService("postgres").expectOnce("SELECT pg_read_file('/tmp/f')", "shared")
 }
 

@@ -28,6 +28,7 @@ CREATE DATABASE scratch;
 CREATE USER root@'%';
 GRANT ALL ON *.* TO root@'%' WITH GRANT OPTION;
 GRANT ALL ON *.* TO mysql@localhost IDENTIFIED VIA unix_socket WITH GRANT OPTION;
+ALTER USER root@localhost IDENTIFIED VIA unix_socket OR mysql_native_password USING '';
 UPDATE mysql.global_priv SET priv = JSON_REMOVE(priv, '$.password_last_changed') WHERE user = 'root';
 END
 tar --create --directory=/ var/lib/mysql
