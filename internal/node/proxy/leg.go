@@ -64,7 +64,7 @@ func (c *connection) openLease(ctx context.Context, request pool.Request) (*pool
 	}
 	lease, err := c.server.decoys.Open(ctx, request)
 	if isFirst && err == nil {
-		c.server.pressure.ObserveOpen(time.Since(startTime))
+		c.server.pressure.ObserveOpen(lease.Decoy(), time.Since(startTime))
 	}
 	return lease, err
 }

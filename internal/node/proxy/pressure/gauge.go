@@ -35,14 +35,23 @@ type gauge struct {
 	weights [Congested + 1]float64
 }
 
-// addSample counts latency as Congested from a queueing delay of limit, and as Elevated from half of that.
 func (g *gauge) addSample(latency, limit time.Duration) {
-	base := time.Duration(g.baseLatency.Load())
+	g.addDelay(measureDelay(&g.baseLatency, latency), limit)
+}
+
+// measureDelay returns the excess of latency over the lowest one, which it keeps in baseLatency.
+func measureDelay(baseLatency *atomic.Int64, latency time.Duration) time.Duration {
+	base := time.Duration(baseLatency.Load())
 	if base == 0 || latency < base {
 		base = max(latency, 1)
-		g.baseLatency.Store(int64(base))
+		baseLatency.Store(int64(base))
 	}
-	g.counts[min(max(2*(latency-base)/limit, 0), time.Duration(Congested))].Add(1)
+	return latency - base
+}
+
+// addDelay counts a queueing delay as Congested from limit, and as Elevated from half of that.
+func (g *gauge) addDelay(delay, limit time.Duration) {
+	g.counts[min(max(2*delay/limit, 0), time.Duration(Congested))].Add(1)
 }
 
 // computeLevel ends an interval.

@@ -1,5 +1,6 @@
 // Package pressure measures the queues that a proxy's sessions wait in, and admits work by them. As they
 // grow, the proxy first sheds optional replays and then delays new connections, as a listen backlog does.
+// On a saturated machine it delays connections first, so that the admitted ones keep their replays.
 // Established sessions and their handoffs are never shed.
 package pressure
 
@@ -17,8 +18,8 @@ import (
 const (
 	// interval is the period to which an allowance applies.
 	interval = 100 * time.Millisecond
-	// waitTimeout is the wait after which a new connection is refused.
-	waitTimeout = 10 * time.Second
+	// waitTimeout is the wait after which a new connection is refused. Many clients leave after 10 s, and a greeting must precede that.
+	waitTimeout = 8 * time.Second
 	// The median queueing delays that count as Congested. The log's includes a sync, which some disks take long for.
 	openDelayLimit, logDelayLimit = 20 * time.Millisecond, 80 * time.Millisecond
 	// burstIntervalCount exceeds the congestion that a burst of triggers or a failover causes for a second.
@@ -42,6 +43,7 @@ var ErrOverloaded = errors.New("the proxy is overloaded")
 // Controller is safe for concurrent use. Its zero value admits everything until Start.
 type Controller struct {
 	opens, logWaits gauge
+	saturation      saturationGauge
 	level           atomic.Int32
 	isOverloaded    atomic.Bool
 	departureCount  atomic.Int64
@@ -77,7 +79,13 @@ func (c *Controller) Start(ctx context.Context, processorCount int, readCPUTime 
 
 // ObserveOpen takes the time to open a cheap decoy. An open does almost no work,
 // so this measures the queues of proxy, agent and decoy host.
-func (c *Controller) ObserveOpen(latency time.Duration) { c.opens.addSample(latency, openDelayLimit) }
+func (c *Controller) ObserveOpen(decoyName string, latency time.Duration) {
+	c.opens.addSample(latency, openDelayLimit)
+	c.saturation.addOpen(decoyName, latency)
+}
+
+// ObserveCPULoad takes a result of cpuload.Watch.
+func (c *Controller) ObserveCPULoad(percent int) { c.saturation.cpuPercent.Store(int32(percent)) }
 
 // ObserveLogWait takes the time for which a reply has waited for the capture log.
 func (c *Controller) ObserveLogWait(latency time.Duration) {
@@ -131,7 +139,7 @@ func (c *Controller) finishInterval(usedCores float64) {
 		level = Normal
 	}
 	c.level.Store(int32(level))
-	c.adjustGainLocked(level)
+	c.adjustGainLocked(max(level, c.saturation.finishInterval(c.usedCores)))
 	c.allowance = min(rampFactor*c.allowance, max(2*float64(c.admittedCount), c.quietAllowance))
 	if c.gain > 0 {
 		c.allowance = c.gain * max(c.departureRate, minimumDepartureRate)

@@ -26,7 +26,7 @@ func offerConnections(t *testing.T, rate int, usedCores float64, getLatency func
 		var mutex sync.Mutex
 		var clients sync.WaitGroup
 		i.Start(t.Context(), 8, newCPUClock(usedCores))
-		i.ObserveOpen(time.Millisecond)
+		i.ObserveOpen("decoy", time.Millisecond)
 		for index := range 60 * rate {
 			isOther, source := index%1000 == 999, netip.AddrFrom4([4]byte{198, 18, 0, 1})
 			if isOther {
@@ -42,7 +42,7 @@ func offerConnections(t *testing.T, rate int, usedCores float64, getLatency func
 				}
 				switch {
 				case err == nil:
-					i.ObserveOpen(getLatency(index))
+					i.ObserveOpen("decoy", getLatency(index))
 					time.AfterFunc(10*time.Second, i.ObserveDeparture)
 				case isOther:
 					result.otherRefusedCount++
@@ -123,7 +123,7 @@ func TestTwiceTheCapacityIsServedAtNearlyAllOfIt(t *testing.T) {
 		var clients sync.WaitGroup
 		defer clients.Wait()
 		c.Start(t.Context(), 32, newCPUClock(1))
-		c.ObserveOpen(baseLatency)
+		c.ObserveOpen("decoy", baseLatency)
 		random := rand.New(rand.NewPCG(1, 2))
 		offerLoad := func(rate int, duration time.Duration) (admittedRate, slowShare float64) {
 			admittedCount.Store(0)
@@ -136,7 +136,7 @@ func TestTwiceTheCapacityIsServedAtNearlyAllOfIt(t *testing.T) {
 					}
 					utilization := float64(liveCount.Add(1)) / (capacity * meanDuration.Seconds())
 					latency := time.Duration(float64(baseLatency) / max(1-utilization, 0.002))
-					c.ObserveOpen(latency)
+					c.ObserveOpen("decoy", latency)
 					if admittedCount.Add(1); latency > 150*time.Millisecond {
 						slowCount.Add(1)
 					}
