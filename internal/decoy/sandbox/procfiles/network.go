@@ -27,6 +27,9 @@ func (v *view) formatDevices(content string, now time.Time) string {
 			continue
 		}
 		received, sent := v.host.ComputeTraffic(name, now)
+		// The device discards its own IPv6 announcements at random times, which no emulator could match.
+		const receivedDropsIndex = 3
+		fields[receivedDropsIndex] = "0"
 		added, values := [2 * sentIndex]int64{received.ByteCount, received.PacketCount, sentIndex: sent.ByteCount, sent.PacketCount}, []any{name}
 		for index, field := range fields {
 			count, _ := strconv.ParseInt(field, 10, 64) // The kernel prints numbers.
