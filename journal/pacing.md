@@ -110,3 +110,15 @@ One run each of `timing.yaml` at scale 2 for 110 and 100 s, on an idle 32-core A
 The cause of the first is unknown. In the second, some 900 sessions of the overload were still live, and a tenth of the cheap
 replies took under half of a full machine's time. One cause was found by reading: each draw is reduced by the timers' median lateness,
 which fell by only 2 µs a timer. It now halves while it is far above the samples. That change has a unit test, but was not measured.
+
+## After late replay
+
+A live latency counted only up to the slowest replay of its class. Late replay times few commands, and a replay waits for no commit and no recording. So the slower
+live latencies were dropped, and cheap replies came about 2 ms early. The bound is now 15 ms higher, and live leads replace replayed ones, whose parts the link merges.
+
+| `timing.yaml --scale 2`, one run each of 50 and 45 s, idle 32-core AMD EPYC VM | Cheap against full, KS | AUC, with 95% bounds |
+|---|---|---|
+| Before | 0.39, 0.24 | 0.915, 0.900 to 0.930 |
+| After | 0.03, 0.04 | 0.570, 0.536 to 0.604 |
+
+The upper bound still touches the limit. The classifier was not run again after an overload.

@@ -8,5 +8,9 @@ State: open
 - **A holder of the lock** (Linux 7.3, 32 cores, 584 network namespaces, one profile of 3 s): the kernel's `cleanup_net` worker was in `unregister_netdevice_many_notify` for all samples, and 95% of them were in
   `ilookup` below `__kernfs_remove`. The kernel apparently looks up each removed sysfs file of a device in every sysfs superblock, and each sandbox mounts its own.
   The end of a slot would then hold the lock for a time that is proportional to the number of sandboxes on the machine. Sandboxes without a sysfs of their own would avoid that.
-- **Untried:** size the pool by demand, or reuse network namespaces.
+- **Its share:** with 228 sandboxes beside other labs, `cleanup_net` took 56% of one core, and `ilookup` 85% of that. A slot's first `ip r` then took 2.4 s at the median in an overloaded lab, since `eth0` needs about ten netlink calls.
+  On an otherwise idle machine it took 12% of a core, under `real.yaml` at scale 0.2.
+- **Done:** pools [follow demand](../steady-state.md), and a trigger takes the first slot that any start provides.
+- **Rejected:** one sysfs for all sandboxes. They would share inodes, and so see each other through `flock` and inotify.
+- **Untried:** an overlay on a shared sysfs, a copy of `/sys` in the image, or the reuse of network namespaces.
 - **Test:** none.
