@@ -7,7 +7,8 @@ import (
 )
 
 // The random delay after a conflict doubles from conflictDelay, conflictLimit times at most.
-const conflictDelay, conflictLimit = time.Millisecond, 8
+// A proposer needs two round trips to itself, so the longest delay must exceed those of all members together.
+const conflictDelay, conflictLimit = time.Millisecond, 15
 
 type proposalPhase int
 
