@@ -54,7 +54,7 @@ type hostState struct {
 	suspendedSlots    map[uint64]*slot // by id
 	// owesSlotList is set while the host may have retained slots that the table lacks.
 	owesSlotList bool
-	// awaitedSlots has the departed visits that the host has presumably saved. Their logins wait for it until restartDeadline.
+	// awaitedSlots has the slots that the host has presumably saved, and whether their visits had departed. Their logins wait for it until restartDeadline.
 	awaitedSlots    map[visit.Slot]bool
 	restartDeadline time.Time
 	// startDeadline is restartDeadline for all slots, until the first list that the agent gets from the host.

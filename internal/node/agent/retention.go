@@ -33,25 +33,25 @@ func (d *decoyState) isExhaustedLocked() bool {
 // restartTimeout bounds how long logins wait for a host whose process has exited.
 const restartTimeout = 45 * time.Second
 
-// awaitSavedSlots precedes the revocation of a disconnected host's slots. It leaves out those with
-// a connection, which fails over, and those whose visit can start over.
+// awaitSavedSlots precedes the revocation of a disconnected host's slots. It leaves out those whose visit can start over.
 func (l *leaseTable) awaitSavedSlots(host *hostState) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	host.awaitedSlots, host.restartDeadline = map[visit.Slot]bool{}, time.Now().Add(restartTimeout)
 	for name, target := range l.fullSlots {
-		if target.decoy.host == host && host.canSuspend && target.state == slotIdle && !target.isReplaceable {
-			host.awaitedSlots[name] = true
+		if target.decoy.host == host && host.canSuspend && !target.isReplaceable {
+			host.awaitedSlots[name] = target.state == slotIdle
 		}
 	}
 }
 
-// isSlotAwaitedLocked reports whether request must wait for the host to list request.Slot. An agent that
-// has had no list cannot tell departed visits from connected ones. It delays the logins of all that have
-// writes, but no link.SlotAction, whose refusal makes a connected writer replace the slot.
+// isSlotAwaitedLocked reports whether request must wait for the host to list request.Slot. If the slot had
+// a connection, or the agent has had no list, it delays only the logins of a visit that has writes, and no
+// link.SlotAction, whose refusal makes a connected writer replace the slot.
 func (h *hostState) isSlotAwaitedLocked(request link.OpenRequest) bool {
 	now := time.Now()
-	return h.owesSlotList || h.awaitedSlots[request.Slot] && now.Before(h.restartDeadline) || request.HasWrites && now.Before(h.startDeadline)
+	isDeparted, isAwaited := h.awaitedSlots[request.Slot]
+	return h.owesSlotList || isAwaited && (isDeparted || request.HasWrites) && now.Before(h.restartDeadline) || request.HasWrites && now.Before(h.startDeadline)
 }
 
 // findSlotLocked returns request.Slot.

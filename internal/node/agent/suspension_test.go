@@ -107,6 +107,10 @@ func TestDepartedVisitWaitsForTheRestartOfItsHost(t *testing.T) {
 		expectRefusal(written, link.ErrHostNotReady)
 		expectRefusal(unwritten, visit.ErrSlotGone)
 		expectRefusal(connected.slot, visit.ErrSlotGone)
+		login := link.OpenRequest{Decoy: connected.slot.decoy.Name, Slot: connected.slot.name, Returning: true, HasWrites: true}
+		if _, err := l.grantLease(t.Context(), login); !errors.Is(err, link.ErrHostNotReady) {
+			t.Errorf("the error of a login to a written slot that had a connection is %v, expected %v", err, link.ErrHostNotReady)
+		}
 		time.Sleep(restartTimeout)
 		expectRefusal(written, visit.ErrSlotGone)
 	})
