@@ -121,4 +121,5 @@ live latencies were dropped, and cheap replies came about 2 ms early. The bound 
 | Before | 0.39, 0.24 | 0.915, 0.900 to 0.930 |
 | After | 0.03, 0.04 | 0.570, 0.536 to 0.604 |
 
-The upper bound still touches the limit. The classifier was not run again after an overload.
+The upper bound still touches the limit. From 14 s after 20 s at 14 times the load, one run at scale 0.6 had 0.670, with bounds of 0.626 and 0.714, and cheap replies were
+the slower ones. It ran on 8 cores beside other labs at a load average of up to 90, so that cause is not isolated.
