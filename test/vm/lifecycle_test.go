@@ -36,9 +36,12 @@ var hostileGuest = []labtest.Replacement{
 	return vmguest.Run(`},
 }
 
+// realCgroupCounts leaves /proc/cgroups of a slot to the guest's kernel, which a test cannot ask in another way.
+var realCgroupCounts = labtest.Replacement{File: "internal/decoy/sandbox/control/messages.go", Old: `"cgroups", `, New: ""}
+
 func testHostileGuest(t *testing.T, persona []byte) {
 	c := startWithPersona(t, persona, lab.Options{
-		Binary: labtest.Build(t, hostileGuest...), VMCount: 1, Sessions: config.Sessions{LeaseGracePeriod: 10 * time.Second},
+		Binary: labtest.Build(t, append(hostileGuest, realCgroupCounts)...), VMCount: 1, Sessions: config.Sessions{LeaseGracePeriod: 10 * time.Second},
 	})
 	t.Run("containment", c.testContainment)
 	t.Run("cgroups of version 2", c.testCgroups)
