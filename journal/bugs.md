@@ -50,6 +50,10 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [overload-1](bugs/overload-1.md) | an admitted upload hangs on an overloaded machine |  |
 | [quota-1](bugs/quota-1.md) | concurrent uploads pass their source's bound |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
+| [services-1](bugs/services-1.md) | the start of a database shows in `df` and `ps` |  |
+| [services-2](bugs/services-2.md) | local clients of a database are not checked against the persona's passwords |  |
+| [services-3](bugs/services-3.md) | `systemctl` does not control the databases |  |
+| [services-4](bugs/services-4.md) | a login to a database depends on the slot's client program |  |
 | [slot-start-1](bugs/slot-start-1.md) | handoffs time out while the kernel's network lock is contended |  |
 | [spec-19](bugs/spec-19.md) | the overlay cannot rename a directory of the image |  |
 | [paused-handshake](bugs/paused-handshake.md) | a connection without a login waits for its paused proxy |  |
@@ -103,6 +107,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [archives-6](bugs/archives-6.md) | MariaDB's general log showed the flush of a snapshot |  |
 | [archives-7](bugs/archives-7.md) | a command at the instant of a snapshot ended its visit |  |
 | [archives-8](bugs/archives-8.md) | a login just after a host's crash was closed in spite of its archive |  |
+| [archives-9](bugs/archives-9.md) | a snapshot restarted PostgreSQL under a background job |  |
 | [audit-1](bugs/audit-1.md) | a login during a host's stop lost a saved visit |  |
 | [audit-2](bugs/audit-2.md) | a follower kept a close that the returning proxy had corrected |  |
 | [backups-1](bugs/backups-1.md) | a report of a handoff's loser hides the winner's later write |  |

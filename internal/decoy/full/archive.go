@@ -12,7 +12,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path"
-	"slices"
 	"time"
 
 	"decoysplice/internal/base/exactjson"
@@ -65,10 +64,7 @@ func describeLayer(layerPath string) (layerVersion, error) {
 // crash would empty unlogged tables and advance sequences.
 func (s *sandboxSlot) Save(ctx context.Context, store decoy.StoreFunc) (err error) {
 	servers := s.listServers()
-	isForeign := func(program sandbox.Program) bool {
-		return !slices.ContainsFunc(servers, func(server *slotService) bool { return server.isOwnProgram(program) })
-	}
-	if slices.ContainsFunc(s.sandbox.ListPrograms(), isForeign) {
+	if s.hasForeignProgram(servers) {
 		return decoy.ErrSlotBusy
 	}
 	header, err := s.encodeHeader(ctx, sandboxHeader{})

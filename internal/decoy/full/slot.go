@@ -188,9 +188,11 @@ type sandboxSlot struct {
 	hasInterface atomic.Bool
 	// hasSession is also set for a restored slot.
 	hasSession atomic.Bool
-	recording  recording
-	recovery   recoveryState
-	closeOnce  sync.Once
+	// hasPostgresClient is set once a program of the slot has connected to PostgreSQL.
+	hasPostgresClient atomic.Bool
+	recording         recording
+	recovery          recoveryState
+	closeOnce         sync.Once
 	// bootTime is zero unless the slot has been rebooted.
 	bootTime time.Time
 }
@@ -215,7 +217,7 @@ func (s *sandboxSlot) bindIdentity(ctx context.Context, binding protocol.Binding
 		}
 		network = sandbox.NetworkHooks{PrepareInterfaces: s.addInterface, PrepareDestination: s.attachment.PrepareDestination}
 	}
-	if s.binding = binding; len(binding.Listeners) > 0 {
+	if s.binding = binding; len(binding.Listeners) > 0 || s.findService("postgres") != nil {
 		network.PrepareConnection = s.prepareConnection
 	}
 	err := s.sandbox.Bind(binding, network)

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"path"
+	"regexp"
 	"slices"
 	"sync"
 
@@ -73,6 +74,13 @@ func (s *sandboxSlot) listDatabases() (databases []*installedDaemon) {
 
 func (s *slotService) isOwnProgram(program sandbox.Program) bool {
 	return s.daemon != nil && program.Name == path.Base(s.daemon.program)
+}
+
+// hasForeignProgram reports whether the slot runs a program that belongs to none of servers.
+func (s *sandboxSlot) hasForeignProgram(servers []*slotService) bool {
+	return slices.ContainsFunc(s.sandbox.ListPrograms(), func(program sandbox.Program) bool {
+		return !slices.ContainsFunc(servers, func(server *slotService) bool { return server.isOwnProgram(program) })
+	})
 }
 
 // findService returns nil if the service has not been started.
@@ -169,10 +177,17 @@ func (s *sandboxSlot) startDatabases(isNeeded func(*daemon) bool) {
 func (s *sandboxSlot) prepareConnection(clientName string, destination netip.AddrPort) {
 	address := destination.Addr()
 	isLocal := address.IsLoopback() || address.IsUnspecified() || address == s.binding.Target.Addr()
-	s.startDatabases(func(server *daemon) bool {
+	isClientOf := func(server *daemon) bool {
 		return server.clientName.MatchString(clientName) || isLocal && destination.Port() == server.port
-	})
+	}
+	if isClientOf(&postgresDaemon) {
+		s.hasPostgresClient.Store(true)
+	}
+	s.startDatabases(isClientOf)
 }
+
+// shallowListing matches an ls of /var/lib that does not descend into a data directory.
+var shallowListing = regexp.MustCompile(`\bls( +-[a-zA-QS-Z1]+)* +/var/lib/? *($|[;|&\n]|2?>)`)
 
 // preparingConn is a shell session that starts a database before a command that may read its files.
 type preparingConn struct {
@@ -194,7 +209,7 @@ func (c preparingConn) Write(inputs ...protocol.Message) error {
 		}
 		start = index
 		c.slot.startDatabases(func(server *daemon) bool {
-			return c.user == server.user || server.fileReference.MatchString(input.Command)
+			return c.user == server.user || server.fileReference.MatchString(shallowListing.ReplaceAllString(input.Command, ";"))
 		})
 	}
 	return c.Conn.Write(inputs[start:]...)

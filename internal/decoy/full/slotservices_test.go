@@ -1,10 +1,13 @@
 package full
 
 import (
+	"errors"
+	"io"
 	"sync"
 	"testing"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/sandbox/audit"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
@@ -50,6 +53,7 @@ func TestSlotStartsOnlyTheServersThatItsVisitUses(t *testing.T) {
 	if account, err := slot.(*sandboxSlot).ReadAccount(t.Context(), newServerBinding("mysql", ""), protocol.AccountQuery{User: "root"}); err != nil || account.PasswordHash != "" {
 		t.Fatalf("the account is %+v with the error %v, expected that of the persona", account, err)
 	}
+	client.expectOutput("ls -la /var/lib | grep -Ec ' (mysql|postgresql)$'; ls /var/lib/ >/dev/null", "2\n")
 	expectServiceCount(1)
 	client.expectOutput("cat /var/lib/postgresql/*/main/PG_VERSION", "15\n")
 	expectServiceCount(2)
@@ -85,6 +89,48 @@ func TestSavedSlotHasAllItsServices(t *testing.T) {
 		t.Error("a server without its files has started")
 	}
 	openShell(t, slot, shell).expectOutput("cat /tmp/f; mysql -Ne 'SELECT * FROM t' scratch", "3\n2\n")
+}
+
+// The job waits for the FIFO /tmp/next between its inserts.
+func TestSnapshotDoesNotRestartPostgreSQLUnderALocalClient(t *testing.T) {
+	machine := startServerMachine(t, Options{})
+	postgres, shell := newServerBinding("postgres", "postgres"), newServerBinding("ssh", "root")
+	slot := acquireSlot(t, machine, postgres)
+	expectMatch(t, runQueries(t, slot, postgres, "CREATE UNLOGGED TABLE t (v int)"), "^$")
+	client := openShell(t, slot, shell)
+	client.expectOutput("mkfifo /tmp/{next,done}; setsid sleep 600 &>/dev/null & echo $! >/tmp/pid", "")
+	takeSnapshot(t, slot) // A program that is no client does not prevent it.
+	client.expectOutput(`kill $(</tmp/pid); { psql -qU postgres -c 'INSERT INTO t VALUES (1)' -c '\! echo >/tmp/done; cat /tmp/next' -c 'INSERT INTO t VALUES (2)' scratch
+		echo $? >/tmp/done; } &>/tmp/output & cat /tmp/done`, "\n")
+	if err := slot.(decoy.SnapshotSlot).WriteSnapshot(t.Context(), false, io.Discard); !errors.Is(err, decoy.ErrSlotBusy) {
+		t.Errorf("the snapshot returned %v, expected %v", err, decoy.ErrSlotBusy)
+	}
+	client.expectOutput(": >/tmp/next; cat /tmp/done /tmp/output", "0\n")
+	client.conn.Close()
+	testenv.WaitUntil(t, "the job has exited", func() bool { return !slot.(*sandboxSlot).hasForeignProgram(slot.(*sandboxSlot).listServers()) })
+	expectMatch(t, runQueries(t, restoreSnapshot(t, machine, postgres, takeSnapshot(t, slot)), postgres, "SELECT sum(v)::text FROM t"), "^3$")
+}
+
+func TestKnownIssuesOfDatabasesBesideAShell(t *testing.T) {
+	machine := startServerMachine(t, Options{})
+	shell := newServerBinding("ssh", "root")
+	slot := acquireSlot(t, machine, shell)
+	client := openShell(t, slot, shell)
+	const query, readUsedSize = "psql -Ath 127.0.0.1 -U postgres -c 'SELECT 1'", "$(df --output=used / | tail -n 1)"
+	for _, issue := range []struct{ name, command, output string }{
+		{"services-1", "size=" + readUsedSize + "; " + query + "; echo $((" + readUsedSize + " - size > 10000))", "1\n1\n"},
+		{"services-2", "PGPASSWORD=wrong " + query, "1\n"},
+		{"services-3", "systemctl stop postgresql; echo $?; " + query, "0\n1\n"},
+	} {
+		if output := client.runCommand(issue.command); output != issue.output {
+			t.Errorf("%s printed %q; delete the known issue %s", issue.command, output, issue.name)
+		}
+	}
+	client.expectOutput("mv /usr/lib/postgresql/*/bin/psql /tmp", "")
+	account, err := slot.(*sandboxSlot).ReadAccount(t.Context(), newServerBinding("postgres", ""), protocol.AccountQuery{User: "postgres"})
+	if err != nil || account.PasswordHash != protocol.LockedPasswordHash {
+		t.Errorf("without psql the account is %+v with the error %v; delete the known issue services-4", account, err)
+	}
 }
 
 func TestDatabaseSlotStartsOpenSSH(t *testing.T) {

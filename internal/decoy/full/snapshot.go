@@ -85,7 +85,7 @@ func (s *sandboxSlot) WriteSnapshot(ctx context.Context, hasSession bool, snapsh
 			return flushErr
 		case output != "stop":
 			continue
-		case hasSession:
+		case hasSession || s.hasPostgresClient.Load() && s.hasForeignProgram(servers):
 			return decoy.ErrSlotBusy
 		}
 		if err := d.stop(ctx, s.sandbox, "KEEPS_CONFIGURATION=true", "LOGIN_USER="+d.defaultLogin); err != nil {
