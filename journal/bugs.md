@@ -36,6 +36,9 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 |---|---|---|
 | [access-1](bugs/access-1.md) | erased controllers accept a revoked operator until a node polls |  |
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
+| [cell-erased](bugs/cell-erased.md) | the loss of all disks of a cell can go unreported |  |
+| [cell-move-files](bugs/cell-move-files.md) | a visit's files stay with its former owners |  |
+| [cell-stale-proxy](bugs/cell-stale-proxy.md) | a restarted proxy asks the owners of before a change |  |
 | [failover-times-2](bugs/failover-times-2.md) | the loss of a slot changes file times |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
