@@ -99,3 +99,20 @@ Wrong guesses:
 An emulator got its quota once, so each visit of a source could use all that was left. A session now lowers the quota when the owners report less, and keeps
 less uncommitted near a bound. Three uploads of 7 MiB under a bound of 8 stored 10.3 MiB. The rest was in transit, and an emulator cannot wait for a quota
 inside a command. Reserving each quota on the owners would be exact, but four idle connections would then take a source's whole default bound.
+
+## Pending blobs
+
+`TestModel` failed once with seed 44. Its goroutines share one generator, so repeats of a seed diverge, and 7,400 of that one passed.
+A variant with three times the rate of faults, half of them disk losses, failed 15 of 19,016 seeds with the same messages. In each trace,
+every holder of a blob lost its disk between the sync and the first acceptance of the record, with a complete repair in between.
+
+| Option | Verdict |
+|---|---|
+| Repairs also copy synced blobs that a later state can still name | Chosen: it changes neither the commit nor a healthy cluster |
+| The author checks `RoundID` before it proposes | A delayed request passes that check, and a proposer adopts its own unaccepted record in its next ballot |
+| The author writes the blob again after the commit | It may be fenced or dead by then, and an archive is a stream |
+| Only the model waits for the commit before the next loss | It would hide a loss under the documented procedure |
+
+The model's wait before the next disk loss now also requires two copies of each proposed blob.
+If the second holder syncs only after the round that followed the first one's loss, the blob has one copy until the round 5 s later.
+`visit_owner_recovering` covers records, and not the copies of blobs.

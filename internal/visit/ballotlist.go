@@ -32,6 +32,10 @@ type listedBallot struct {
 	// Blobs has those to which the record refers, and CopySizes the owner's copies by id.
 	Blobs     []Blob           `json:"blobs,omitempty"`
 	CopySizes map[uint64]int64 `json:"copy_sizes,omitempty"`
+	// OpenIDs lists the copies with storedBlob.hasAuthor.
+	OpenIDs []uint64 `json:"open_ids,omitempty"`
+	// NextFrame is the result of State.getNextFrame.
+	NextFrame uint64 `json:"next_frame,omitempty"`
 }
 
 // listedRecord is a listedBallot on the proxy's clock.
@@ -75,7 +79,11 @@ func (d *Directory) listBallots(keys []Key) (page ballotPage) {
 			continue
 		}
 		listed := listedBallot{Key: key, Ballot: e.record.Ballot, TTL: d.getTTLLocked(e), Promise: e.promise, Blobs: e.record.listBlobs(), CopySizes: map[uint64]int64{}}
+		listed.NextFrame = e.record.getNextFrame()
 		for id, stored := range e.blobs {
+			if stored.hasAuthor {
+				listed.OpenIDs = append(listed.OpenIDs, id)
+			}
 			if stored.isConfirmed {
 				listed.CopySizes[id] = stored.size
 			}

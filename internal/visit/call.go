@@ -21,6 +21,8 @@ const (
 	operationWriteBlob operation = "write_blob"
 	// operationReadBlob gets a blobReply, and then chunks if the copy is complete.
 	operationReadBlob operation = "read_blob"
+	// operationDescribeBlob gets the Blob that has the intact frames of the owner's copy.
+	operationDescribeBlob operation = "describe_blob"
 	// operationListBallots gets ballotPages.
 	operationListBallots operation = "list_ballots"
 	// operationWatch gets the count of damaged copies, and each change of it.

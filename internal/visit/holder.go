@@ -20,6 +20,8 @@ type storedBlob struct {
 	size int64
 	// isConfirmed is set once a writer may know of the copy.
 	isConfirmed bool
+	// hasAuthor is set while the call that has created the blob is open.
+	hasAuthor bool
 }
 
 // pipeEnd is an unbuffered protocol.Conn.
@@ -75,6 +77,8 @@ func (d *Directory) acceptCall() protocol.Conn {
 			err = d.receiveBlob(accepted, request)
 		case operationReadBlob:
 			err = d.sendBlob(accepted, request)
+		case operationDescribeBlob:
+			err = accepted.send(d.describeBlob(blobName{key: request.Key, id: request.Blob.ID}))
 		case operationListBallots:
 			err = d.sendBallots(accepted)
 		case operationWatch:
@@ -94,12 +98,14 @@ func (d *Directory) acceptCall() protocol.Conn {
 // receiveBlob writes the caller's chunks from offset 0. Several callers may write one blob, since they have the same bytes.
 func (d *Directory) receiveBlob(caller *call, request callRequest) error {
 	name := blobName{key: request.Key, id: request.Blob.ID}
+	isAuthor := request.Blob.Size == 0 // A repair knows the size.
 	var stored *storedBlob
 	d.updateEntry(name.key, func(e *entry) {
 		if stored = e.blobs[name.id]; stored == nil {
 			stored = &storedBlob{}
 			e.addBlob(name.id, stored)
 		}
+		stored.hasAuthor = stored.hasAuthor || isAuthor
 	})
 	// updateCopy reports false once the copy has been removed.
 	updateCopy := func(change func(*entry)) (exists bool) {
@@ -111,6 +117,7 @@ func (d *Directory) receiveBlob(caller *call, request callRequest) error {
 		return exists
 	}
 	defer d.updateEntry(name.key, func(e *entry) {
+		stored.hasAuthor = stored.hasAuthor && !isAuthor
 		if current := e.blobs[name.id]; current == nil || current == stored && !stored.isConfirmed {
 			d.removeBlobLocked(e, name.id)
 		}

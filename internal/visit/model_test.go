@@ -260,7 +260,7 @@ func (v *visitModel) runConnection(sessionID string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
 	defer cancel()
 	c := &modelConnection{visitModel: v, ctx: ctx, sessionID: sessionID, minimumCount: v.countConfirmed()}
-	c.member = joinSession(v.proxies[v.drawInt(len(v.proxies))], 0, sessionID)
+	c.member = v.trackMember(joinSession(v.proxies[v.drawInt(len(v.proxies))], 0, sessionID))
 	defer func() { c.member.Leave() }()
 	for range 1 + v.drawInt(3) {
 		v.sleepUpTo(200 * time.Millisecond)
@@ -320,7 +320,7 @@ func (c *modelConnection) appendDeltas() error {
 	if c.drawInt(6) == 0 {
 		former := c.member
 		defer former.Leave()
-		c.member = joinSession(c.proxies[c.drawInt(len(c.proxies))], 0, c.sessionID)
+		c.member = c.trackMember(joinSession(c.proxies[c.drawInt(len(c.proxies))], 0, c.sessionID))
 		c.member.Fence(former.session.Epoch + 1)
 		c.member.Hold()
 		for index, name := range c.writes[firstIndex:] {
@@ -378,7 +378,7 @@ func (c *modelConnection) runInSlot(state State) (isEnded bool, err error) {
 
 // archiveSlot may destroy the slot afterwards.
 func (c *modelConnection) archiveSlot(source Slot) {
-	observer := c.proxies[c.drawInt(len(c.proxies))].Observe(NewKey(newBinding(0)))
+	observer := c.trackMember(c.proxies[c.drawInt(len(c.proxies))].Observe(NewKey(newBinding(0))))
 	defer observer.Leave()
 	basis, err := observer.BeginArchive(c.ctx, source)
 	var content string

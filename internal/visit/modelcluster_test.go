@@ -42,6 +42,8 @@ type modelCluster struct {
 	linksChanged chan struct{}
 	conns        map[*modelConn]struct{}
 	inventory    Owners
+	// members has those of the model's connections and archivers, also after Leave.
+	members []*Member
 	// sentBytes counts the messages to owners.
 	sentBytes int
 	// latency, unless it is zero, replaces the random delay of each message.
@@ -293,7 +295,25 @@ func (c *modelConn) Close() error {
 	return nil
 }
 
-// checkRepair reports whether all owners have caught up, and whether two have each blob of the latest record of key.
+func (c *modelCluster) trackMember(m *Member) *Member {
+	c.update(func() { c.members = append(c.members, m) })
+	return m
+}
+
+// listProposedBlobs returns the blobs that the members' pending changes would commit.
+func (c *modelCluster) listProposedBlobs() (blobs []Blob) {
+	var members []*Member
+	c.update(func() { members = c.members })
+	for _, m := range members {
+		if status := m.GetStatus(); status.IsPending && m.ctx.Err() == nil {
+			blobs = append(blobs, status.listBlobs()...)
+		}
+	}
+	return blobs
+}
+
+// checkRepair reports whether all owners have caught up, and whether two have each blob of
+// the latest record of key and of listProposedBlobs.
 func (c *modelCluster) checkRepair(key Key) (hasRecords, hasBlobs bool) {
 	var latest Record
 	copySizes := map[uint64][]int64{}
@@ -309,7 +329,7 @@ func (c *modelCluster) checkRepair(key Key) (hasRecords, hasBlobs bool) {
 			}
 		})
 	}
-	return true, !slices.ContainsFunc(latest.listBlobs(), func(blob Blob) bool {
+	return true, !slices.ContainsFunc(append(latest.listBlobs(), c.listProposedBlobs()...), func(blob Blob) bool {
 		return len(slices.DeleteFunc(copySizes[blob.ID], func(size int64) bool { return size < blob.Size })) < min(copyCount, len(owners))
 	})
 }
