@@ -116,3 +116,7 @@ every holder of a blob lost its disk between the sync and the first acceptance o
 The model's wait before the next disk loss now also requires two copies of each proposed blob.
 If the second holder syncs only after the round that followed the first one's loss, the blob has one copy until the round 5 s later.
 `visit_owner_recovering` covers records, and not the copies of blobs.
+
+With the repair of pending blobs, the variant passed 5,382 seeds without that change of the model.
+It then found [another loss](ci.md#rare-failures), by a member with an outdated inventory. A proxy that has not heard of the new agents
+for as long can still cause that one, if the former inventory is a single agent and that loses its disk.

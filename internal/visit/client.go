@@ -37,7 +37,7 @@ type Client struct {
 	getTime    func() time.Time
 	// inventories lists the current inventory last.
 	inventories atomic.Pointer[[]*inventory]
-	members     sync.Map // each *Member is a key
+	members     sync.Map // each *Member is a key until it is done, since it can commit after Leave
 	// appliedChanges has each FormerOwners.ChangeID that SetOwners has received.
 	appliedChanges map[int64]bool
 	// retention is the latest argument of SetOwners.
@@ -178,7 +178,11 @@ func (c *Client) Join(binding protocol.Binding, handleChange func(*Member)) *Mem
 		m.intent = intentNone
 	}
 	m.changed.L = &m.mutex
-	m.ctx, m.cancel = context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(context.Background())
+	m.ctx, m.cancel = ctx, func() {
+		cancel()
+		c.members.Delete(m)
+	}
 	c.members.Store(m, nil)
 	m.update(m.setInventoriesLocked)
 	return m

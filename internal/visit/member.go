@@ -216,7 +216,6 @@ func (m *Member) Release() { m.update(func() { m.intent, m.owesRelease = intentN
 
 // Leave ends the membership after the pending changes. It does not block.
 func (m *Member) Leave() {
-	m.client.members.Delete(m)
 	m.update(func() {
 		m.hasLeft = true
 		if m.hasUnsavedChangesLocked() {

@@ -396,17 +396,20 @@ func (c *modelConnection) archiveSlot(source Slot) {
 		c.update(func() { c.slots[basis.Slot] = nil })
 		// A connection may have marked the slot since, and SaveArchive may yet commit.
 		state, _, readErr := observer.ReadState(c.ctx)
-		c.update(func() { c.mayBeLost = c.mayBeLost || readErr != nil || state.IsDirty() || c.countMembersLocked() > 1 })
+		sessionCount := c.countSessions()
+		c.update(func() { c.mayBeLost = c.mayBeLost || readErr != nil || state.IsDirty() || sessionCount > 1 })
 	}
 }
 
-// countMembersLocked counts the sessions that are connected.
-func (c *modelCluster) countMembersLocked() (count int) {
+// countSessions counts the members that have not left, apart from observers.
+func (c *modelCluster) countSessions() (count int) {
 	for _, proxy := range c.proxies {
 		for member := range proxy.members.Range {
-			if !member.(*Member).isObserver() {
+			m := member.(*Member)
+			if m.mutex.Lock(); !m.isObserver() && !m.hasLeft {
 				count++
 			}
+			m.mutex.Unlock()
 		}
 	}
 	return count
