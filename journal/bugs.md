@@ -469,6 +469,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [revoke-5](bugs/revoke-5.md) | an export during a loss omitted uploads for good |  |
 | [revoked-release](bugs/revoked-release.md) | the loss of restored batches was not reported |  |
 | [scp-directories](bugs/scp-directories.md) | the names of `scp -r` uploads lacked their directories |  |
+| [services-5](bugs/services-5.md) | a shell that overlapped a database connection was closed after a shortage of slots |  |
 | [shells-1](bugs/shells-1.md) | after one overlap, every later write of a generic visit is dropped |  |
 | [shells-2](bugs/shells-2.md) | a command right after Ctrl-C is confirmed, and the next login lacks its write |  |
 | [shells-3](bugs/shells-3.md) | Ctrl-C twice locks the visit out |  |

@@ -91,6 +91,37 @@ func TestSavedSlotHasAllItsServices(t *testing.T) {
 	openShell(t, slot, shell).expectOutput("cat /tmp/f; mysql -Ne 'SELECT * FROM t' scratch", "3\n2\n")
 }
 
+func TestStateCheckIgnoresTheDatabasesOfOtherSessions(t *testing.T) {
+	machine := startServerMachine(t, Options{})
+	shell, postgres, mysql := newServerBinding("ssh", "root"), newServerBinding("postgres", "postgres"), newServerBinding("mysql", "root")
+	slot := acquireSlot(t, machine, shell)
+	client := openShell(t, slot, shell)
+	client.flags = protocol.Emulated
+	client.expectOutput("echo 1 > /tmp/f", "")
+	client.expectDelta(describeNewFile("/tmp/f", "1\n")...)
+	expectMatch(t, runQueries(t, slot, postgres, "CREATE TABLE t AS SELECT 1")+runQueries(t, slot, mysql, "CREATE TABLE t SELECT 2"), "^$")
+	client.expectVerdict("")
+	client.expectOutput("mkdir /var/lib/mysql2", "")
+	client.expectVerdict(`"/var/lib/mysql2" was written, but not on the emulator`)
+}
+
+// The connection below AddServerState is a shell's, since a driverConn cannot be read.
+func TestDatabaseSessionChecksTheDeltasOfAJointReplay(t *testing.T) {
+	binding := newServerBinding("ssh", "root")
+	slot := acquireSlot(t, startServerMachine(t, Options{}), binding)
+	participant := openShell(t, slot, binding)
+	conn, err := slot.Open(t.Context(), binding)
+	testenv.RequireNoError(t, err)
+	leader := &shellClient{t: t, conn: slot.(*sandboxSlot).sandbox.AddServerState(conn, binding, func(string) {})}
+	defer leader.conn.Close()
+	leader.readExchange()
+	participant.expectOutput("echo 1 | tee /tmp/f > /tmp/g", "")
+	leader.expectDelta(describeNewFile("/tmp/f", "1\n")...)
+	leader.expectVerdict("")
+	leader.expectDelta(describeNewFile("/tmp/g", "22\n")...)
+	leader.expectVerdict(`"/tmp/g" has 2 bytes, expected 3`)
+}
+
 // The job waits for the FIFO /tmp/next between its inserts.
 func TestSnapshotDoesNotRestartPostgreSQLUnderALocalClient(t *testing.T) {
 	machine := startServerMachine(t, Options{})

@@ -21,6 +21,13 @@ const (
 // loginPaths are written by a login itself, or by sshd, and not by the attacker's inputs.
 var loginPaths = []string{"/run/utmp", "/run/motd.dynamic", "/var/log/wtmp", "/var/log/lastlog"}
 
+// databasePrefixes begin the paths that a database of the slot writes for another session.
+var databasePrefixes = []string{"/var/lib/postgresql/", "/var/log/postgresql/", "/run/postgresql/", "/dev/shm/PostgreSQL.", "/var/lib/mysql/", "/run/mysqld/"}
+
+func isDatabasePath(filePath string) bool {
+	return slices.ContainsFunc(databasePrefixes, func(prefix string) bool { return strings.HasPrefix(filePath+"/", prefix) })
+}
+
 // fingerprint changes with each write to a file, since its modTime then becomes the current time.
 type fingerprint struct {
 	mode, uid, gid uint32
@@ -192,7 +199,7 @@ func (c *Checker) describeChange(filePath string, status *unix.Stat_t) (differen
 	}
 	accepted, action := c.accepted[filePath], "changed"
 	switch {
-	case !c.hasBaseline || slices.Contains(loginPaths, filePath):
+	case !c.hasBaseline || slices.Contains(loginPaths, filePath) || isDatabasePath(filePath):
 		return ""
 	case status == nil && accepted.mode&unix.S_IFMT == unix.S_IFCHR: // a whiteout ends with its directory
 		return ""
