@@ -575,6 +575,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [visits-5](bugs/visits-5.md) | a slow transcript never reaches a slot | history-12 |
 | [visits-8](bugs/visits-8.md) | processes are killed in a slot that uses 100 MB |  |
 | [visits-12](bugs/visits-12.md) | a lock on `/proc/uptime` is shared by all visits of a host |  |
+| [variety-1](bugs/variety-1.md) | an emulator reported its own accounts as the attacker's writes |  |
 | [visits-13](bugs/visits-13.md) | a visit's slot expired under an open connection | takeover-7 |
 | [visits-14](bugs/visits-14.md) | an earlier connection's account and login record were missing |  |
 | [visits-16](bugs/visits-16.md) | a copy sends Ctrl-C too early |  |

@@ -45,3 +45,16 @@ func TestFileOfManyAppendsIsReportedWhenTheyEnd(t *testing.T) {
 		t.Errorf("the versions are %+v, expected %d, of which the last is whole", files, expectedCount)
 	}
 }
+
+// The users of a varied address and an unknown login name each get an account.
+func TestNewAccountsAreNotReportedAsWrites(t *testing.T) {
+	for _, user := range []string{"root", "guest"} {
+		binding := newBinding(user)
+		binding.IsVaried = true
+		client := openClient(t, getFixture(t).emulator.Open, binding)
+		expected := []protocol.WrittenFile{{Path: "/tmp/f", Size: 2, Mode: 0o644, Content: "a\n"}}
+		if actual := listWrittenFiles(client.RunCommand("echo a > /tmp/f")); !slices.Equal(actual, expected) {
+			t.Errorf("the first reply to %s has the files %+v, expected %+v", user, actual, expected)
+		}
+	}
+}

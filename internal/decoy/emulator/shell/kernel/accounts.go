@@ -58,6 +58,7 @@ func (s *System) addAccount(name string, id int, creationTime time.Time) {
 	if _, exists := s.FindAccount(name); exists {
 		return
 	}
+	defer s.FileSystem.SuspendReports()()
 	defer func(lag time.Duration) { s.FileSystem.ReplayLag = lag }(s.FileSystem.ReplayLag)
 	s.FileSystem.ReplayLag = time.Since(creationTime)
 	account := profile.Account{Name: name, UID: id, GID: id, Home: "/home/" + name}

@@ -14,7 +14,7 @@ import (
 // Apply makes the change of another connection. It must be called inside RunUnrecorded.
 func (f *FileSystem) Apply(operation statedelta.Operation) error {
 	// The other connection has reported its own writes.
-	defer func(ownFiles []writtenFile) { f.writtenFiles = ownFiles }(f.writtenFiles)
+	defer f.SuspendReports()()
 	path := text.New(operation.Path)
 	switch operation.Kind {
 	case statedelta.Create:

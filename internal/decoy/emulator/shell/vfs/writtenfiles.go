@@ -38,6 +38,12 @@ func (f *FileSystem) replaceWrittenFile(index int, file writtenFile) {
 	f.writtenFiles[index] = file
 }
 
+// SuspendReports omits the writes from ReportWrittenFiles that precede the call of its result.
+func (f *FileSystem) SuspendReports() (resume func()) {
+	ownFiles := f.writtenFiles
+	return func() { f.writtenFiles = ownFiles }
+}
+
 // trackWrite follows each change of the content of node.
 func (f *FileSystem) trackWrite(node *Node) {
 	switch index := f.findWrittenFile(node); {
