@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/crypto/ssh"
 
@@ -105,7 +106,9 @@ func TestLoginsAroundTheKillOfAProxy(t *testing.T) {
 	t.Parallel()
 	failpoints := labtest.BuildWithFailpoints(t)
 	c := startCluster(t, lab.Options{
-		Binary: failpoints.Binary, AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 1}, Sessions: config.Sessions{LeaseGracePeriod: 6 * clientTimeout},
+		Binary: failpoints.Binary, AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 1},
+		// After standby_timeout, a login would succeed without a copy on the stalled standby.
+		Sessions: config.Sessions{LeaseGracePeriod: 6 * clientTimeout, StandbyTimeout: time.Minute, TakeoverTimeout: 2 * time.Minute},
 	})
 	v := c.newVisitor(t, "ssh")
 	first, returning, unauthenticated := v.withSource(1), v.withSource(2), v.withSource(3)
