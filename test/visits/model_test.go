@@ -259,15 +259,17 @@ func TestVisitsMatchTheirModel(t *testing.T) {
 		return ""
 	})
 	r.expectAnswers()
-	var confirmedCount, unansweredCount, refusalCount, sqlWriteCount int
+	var confirmedCount, unansweredCount, refusalCount, shellRefusalCount, sqlWriteCount int
 	for _, m := range r.visits {
 		confirmedCount, unansweredCount, refusalCount = confirmedCount+len(m.confirmed), unansweredCount+len(m.unanswered), refusalCount+m.refusalCount
-		sqlWriteCount += m.sqlWriteCount
+		if sqlWriteCount += m.sqlWriteCount; !m.usesSQL {
+			shellRefusalCount += m.refusalCount
+		}
 	}
 	if t.Logf("%d writes were confirmed by a database", sqlWriteCount); sqlWriteCount == 0 {
 		t.Error("expected such a write")
 	}
-	if t.Logf("%d writes were confirmed, %d unanswered and %d refused", confirmedCount, unansweredCount, refusalCount); confirmedCount < len(r.visits) || refusalCount == 0 {
-		t.Error("expected a confirmed write for each visit, and a refusal")
+	if t.Logf("%d writes were confirmed, %d unanswered and %d refused", confirmedCount, unansweredCount, refusalCount); confirmedCount < len(r.visits) || shellRefusalCount == 0 {
+		t.Error("expected a confirmed write for each visit, and a refusal of a shell's")
 	}
 }

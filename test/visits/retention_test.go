@@ -1,6 +1,7 @@
 package visits
 
 import (
+	"regexp"
 	"testing"
 	"time"
 
@@ -42,7 +43,9 @@ func TestEvictedVisitIsRefused(t *testing.T) {
 	v.waitForArchives(t, "agent-1")
 	v.expectOnce(trigger+"; head -c 4M /dev/urandom > /tmp/large", triggerReply)
 	// A suspension that is refused evicts nothing, so the number of further visits that it takes varies.
-	isReset := func(other visitor) bool { return v.hasNodeLog("agent-1", "source="+other.source.String()+" ") }
+	isReset := func(other visitor) bool {
+		return regexp.MustCompile(`slot was reset because slots are scarce.* source=` + regexp.QuoteMeta(other.source.String()) + " ").Match(v.readNodeLog("agent-1"))
+	}
 	for index := 0; index < retentionLimit+2 || index < 2*retentionLimit && (!isReset(v) || !isReset(archived)); index++ {
 		writer := v.withSource(index)
 		writer.expectOnce("echo content > /tmp/f; "+startDaemon+trigger, triggerReply)

@@ -1,10 +1,10 @@
 package visits
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -17,12 +17,12 @@ const startDaemon = "nohup sleep 999 &>/dev/null & "
 
 func (v visitor) waitForNodeLog(node, text string) {
 	v.t.Helper()
-	testenv.WaitUntil(v.t, node+" has logged "+text, func() bool { return v.hasNodeLog(node, text) })
+	testenv.WaitUntil(v.t, node+" has logged "+text, func() bool { return bytes.Contains(v.readNodeLog(node), []byte(text)) })
 }
 
-func (v visitor) hasNodeLog(node, text string) bool {
+func (v visitor) readNodeLog(node string) []byte {
 	log, _ := os.ReadFile(filepath.Join(v.Directory, lab.LogDirectoryName, node+".log"))
-	return strings.Contains(string(log), text)
+	return log
 }
 
 func (v visitor) terminateNode(name string) { //nolint:unparam // it applies to any node
