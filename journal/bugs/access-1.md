@@ -16,3 +16,5 @@ For about a second, the revoked key could read the settings, and make a change t
 - **Tests:** `TestErasedControllersRefuseARevokedOperatorBeforeTheFirstPoll`, `TestRestoredControllersRefuseARevokedOperatorBeforeTheFirstPoll`, `TestNodeRefusesSettingsOfAnAuthorThatItKnowsAsRevoked`. `TestRestoreDiscardsTheChangesOfARevokedOperator` expects the open case.
 - **Second reader** (a model, by reading): Not agreed. The argument covers waiting for one node. Controllers without data could refuse users until a majority of the inventory has registered, if a revocation is confirmed only once a majority has stored it. The cost is a flag like `--trust-disk` for a deployment that has lost that many. Agreed only where those disks are lost too.
 - **Not built:** that majority. It is possible, and would close the case unless most nodes have lost their disks too. But a revocation would then fail while half of the nodes are down. So would `status`, `drain` and `config apply` after each start of all controllers, in the very outage that they are needed for, and in every new deployment until most of its nodes run.
+
+**Review of the options** (another model, by reading). A fix is impossible while every copy of the revocation is unreachable, unless valid keys are refused too. The majority rule is that trade, so it is a decision, not an amount of work.

@@ -17,3 +17,5 @@ Found by an independent tester (a model), as analysis-3. Hundreds of events stay
 - **Tests:** `TestInterruptedPageIsCompletedWithoutARepeatedLine`, `TestRotationAfterACrashKeepsNoUnsavedEvent`, `TestRotatedCopyShowsWhichLinesSurvivedAPowerLoss`.
 - **Expected failure:** `TestKnownIssueOfARotationToAnotherDirectoryAfterAPowerLoss`.
 - **Second reader** (a model, by reading): Agreed for a file that is gone or was moved: an append and its record cannot be atomic, and a repeat is the safe side. It proposed reading xz, which has since been added.
+
+**Review of the options** (another model, by reading). A fix is impossible for a deleted file, and for one on another machine. It is laborious for a moved one, and needs only a decoder for each further format.

@@ -15,3 +15,5 @@ A fix is possible, but laborious, and was not built.
 | Refuse the replay | It closes a session that works today, also one that only ran `date` |
 | Translate a changed time, like a PID | It covers only the same text. `stat -c %Y` after `ls --full-time`, or a comparison by `find -newer`, would contradict it, and a time in whole seconds cannot be told from the present |
 | The slot reports the times of its writes before each reply | Exact. The slot would scan its upper layer after every command, and the transcript would carry the result, so that a replacement sets the times as a follower does those of an emulator |
+
+**Review of the options** (another model, by reading). A fix is only laborious, and would cost a scan after each command.

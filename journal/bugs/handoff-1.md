@@ -39,3 +39,5 @@ second channel, which would put programs that the attacker never ran into that m
 | Checking modes, owners and times too | Possible for a `chmod`, and not built. A write that restores the same content would remain |
 | Polling `/proc` through a second channel | Possible, with the traces named above. A shell that sleeps on its disk looks like one that has blocked |
 | A program of ours on the machine, which answers barriers | Exact, but an external machine is by definition one that runs none. A bundled guest is that option |
+
+**Review of the options** (another model, by reading). A fix is laborious for a write that changes a mode, an owner or a time. By SSH alone it is impossible for the others, since no finite wait tells a slow machine from a finished one. An optional program on the machine would close both, so the limit is a decision of design.

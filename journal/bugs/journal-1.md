@@ -29,3 +29,5 @@ Fixed for evictions, for a stop or a crash of the host's process, and by [archiv
 | | Replaying the session | Done where every command is deterministic. Others, such as a download or a job, give other files |
 | The slot fits neither the disk nor an archive | Keeping it in memory | The host would then refuse new escalations for as long as one attacker likes. Some bound must end in a refusal; `visit_storage` moves it |
 | A whole machine | A snapshot by its hypervisor | Possible for QEMU, and laborious: 8 GiB of memory for each visit, in a format that a trusted node must load from an untrusted guest. Not tried. An external machine has no interface for it |
+
+**Review of the options** (another model, by reading). A fix is laborious for a busy connection and for a bundled whole machine. It is impossible for an external machine, and for a slot beyond every bound on storage.

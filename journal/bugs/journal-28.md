@@ -22,3 +22,5 @@ Fixed for reused slots, and open for the counters of a shared kernel.
 | `sysinfo`, and counters in `/sys/kernel` | Intercepting the call; more mounts | Possible, and not built, since the next two rows remain |
 | The inode numbers of new pipes and sockets | Intercepting `fstat` and `readlink` | The first has [the cost in journal-63](journal-63.md), and `/proc/net/unix` shows them too |
 | Contention for processors, caches and locks | None on a shared kernel | A whole machine has its own kernel, but shares the processors too |
+
+**Review of the options** (another model, by reading). A fix is impossible for contention, and laborious for every counter. The table omits intercepting `openat` for reading, which could substitute a file for `/proc/PID/net/sockstat` at a cost for every open. It was not measured.

@@ -21,3 +21,5 @@ State: open
 | Intercept it only for `find` and `perl` | A filter sees no program's name. Their flags and addresses are also those of `rm`, `du` and the databases |
 | A FUSE upper layer | It would report any time, but put the host's process on the path of every write. Not built |
 | A FUSE lower layer for the files of a binding | It would fix [journal-71](journal-71.md) alone. It is laborious: those files differ by address, a sandbox is mounted before it is bound, and archives, resets and the state check expect them in the upper layer. Not built |
+
+**Review of the options** (another model, by reading). Nothing here is impossible. Intercepting `newfstatat` was rejected for its measured cost, and a FUSE upper layer is laborious.

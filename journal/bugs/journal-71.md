@@ -11,3 +11,5 @@ State: open
 - **Test:** `TestStatShowsNoTimeOfTheSlot`, `TestKnownIssueOfAChangeTimeThatIsTheSlots`.
 - **Second reader** (a model, by reading): Not agreed: the cost of interception is unmeasured, and is not the only way. Left to try: serve the identity files from a FUSE lower layer, which reports any change time, and from Linux 6.6 a birth time. A write would copy a file up and renew both, as the rename by `passwd` does on a real server.
 - **Options:** [journal-63](journal-63.md) lists them, with the measured cost of interception. The FUSE layer is possible and laborious.
+
+**Review of the options** (another model, by reading). A fix is only laborious.

@@ -18,3 +18,5 @@ State: open
 - **Test:** `TestKnownIssueOfARenameOfADirectoryOfTheImage`.
 - **Second reader** (a model, by reading): Agreed for the options of an overlay in a user namespace, but not that no fix exists. Left to try: the mount by root above, or [intercepting](../intercepted-calls.md) `rename` to copy the directory up first, at a cost for every rename. The latter would not cover hard links.
 - **Conclusion:** a fix is possible, and laborious. It needs the mount by root, a second archive format with a migration, and a privileged process that saves slots after a crash. It would also run each copy-up of an attacker as the host's root, which trades a giveaway for attack surface. Other signs of the container would remain, such as `/proc/self/mountinfo`.
+
+**Review of the options** (another model, by reading). A fix is only laborious, as the conclusion says.
