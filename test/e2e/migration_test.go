@@ -47,11 +47,11 @@ func (g *target) startPipedClient(command *exec.Cmd) *countingClient {
 	return &countingClient{target: g, stdin: stdin, stdout: bufio.NewReader(stdout)}
 }
 
-func (c *cluster) startMovingClients(t *testing.T) (clients []*movingClient) {
+func (c *cluster) startMovingClients(t *testing.T, sshCase protocolCase) (clients []*movingClient) {
 	for _, name := range []string{"ssh", "postgres", "mysql", "smtp", "modbus", "s7comm"} {
 		description := protocolCases[name]
-		if name == "ssh" { // The PID of a job must stay valid too.
-			description.setup, description.increment = "d=$(mktemp -d); sleep 600 &", "kill -0 $! && echo >> $d/n; echo $(cat $d/n | wc -l) $d $!"
+		if name == "ssh" {
+			description = sshCase
 		}
 		clients = append(clients, c.takeTarget(t, name).startMovingClient(description))
 	}
@@ -105,9 +105,13 @@ func startMovingCluster(t *testing.T, options lab.Options) (*cluster, []*movingC
 		}
 	}
 	setDrains("--wait")
-	escalated := c.startMovingClients(t)
-	clients := append(c.startMovingClients(t), escalated...)
+	withJob := protocolCases["ssh"] // The PID of a job must stay valid too. Its start escalates.
+	withJob.setup, withJob.increment = "d=$(mktemp -d); sleep 600 &", "kill -0 $! && echo >> $d/n; echo $(cat $d/n | wc -l) $d $!"
+	escalated := c.startMovingClients(t, withJob)
+	cheap := c.startMovingClients(t, protocolCases["ssh"])
+	clients := slices.Concat(cheap, escalated)
 	incrementAround(clients, "a handoff", func() { escalateClients(escalated) })
+	cheap[0].expectSession("cheap", "none") // That of SSH.
 	setDrains("--undo")
 	return c, clients
 }
