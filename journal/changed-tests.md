@@ -253,3 +253,29 @@ Changes of the measurement:
 
 One run each at scale 0.06, on 8 cores of a machine at load averages of 30 to 120, compared the stand-in with and without the first two changes.
 With them, `peak.yaml` reached 41 of 46 handoffs and `storm-no-think.yaml` 50 of 61; without them, 36 and 53. That is too noisy to give their share of the gain.
+
+## Changes from c413d3c5 to fc94fe90
+
+A model that wrote none of them read the differences. Added cases and mechanical edits are omitted. Its own changes were run, and had no further reader.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestFormerOwnerLeavesThePrimaryToItsSuccessor` | Renamed, before c413d3c5 | As strict: the body is the same |
+| `TestRankingAgreesWithAScan` | Compares with an unbounded count, not with another path of the ranking. Also ranks sources, and compares stripes | Stricter |
+| `TestIndustrialClients` | Four subtests of `TestEveryProtocolConforms` | As strict: the same clients, assertions and escalation rules. Their reads are now also voted on |
+| `TestOverloadedProxyGivesItsSessionsAway` | The sessions that cannot move are in a TLS handshake | As strict: those with a CBC suite can now be saved, which `TestTLSContinuesFromSnapshots` requires |
+| `TestEvictedVisitIsRefused` | Less memory for snapshots, a second large slot, and up to 40 visits, not 22 | Stricter on data, and **looser on purpose** on the visit that causes the reset. It took any log line with the source for a reset, so the second slot could have stayed resident. **Restored**: the line must be that of a reset |
+| `TestRealServersKeepTheirWritesThroughCrashesOfTheirHost` | Adds a `MEMORY` table. A suspended slot counts like one with a recovery record | Stricter on data. **Looser** on a machine that is short of process ids: a departed visit then skips the recovery. The shell has a connection, so it never does. Not restored, since the test cannot prevent that shortage |
+| `writeWholeSnapshot` | Nine attempts, not three | As strict on the result: the ninth stops all threads, as the third did, and a host repeats without a count. It no longer notices a snapshot that needs four to nine attempts, which is the new behavior's cost |
+| `TestSnapshotInterruptsNoSystemCall` | Stops Perl by its name, not all threads | As strict: that is the program under test |
+| `TestKnownIssueOfASnapshotThatShortensABlockedWrite` | `TestSnapshotShortensNoBlockedTransfer` | Requires the fix, for five system calls |
+| `TestVisitsMatchTheirModel` | Two more visits in each round use PostgreSQL too. The shells keep their seeds, at another address | Stricter, except that a refused SQL write satisfied the demand for a refusal. **Restored**: a shell's write must be refused |
+| `TestDrainMovesEverySession` | In one mode, the sessions move between different builds | Stricter |
+| `startMovingCluster` | Unchanged, but the job of its cheap SSH client escalated at the first line | Both of its counting SSH clients were in a slot. Now only the escalated one has a job, and the other must be on an emulator |
+| `TestTLSContinuesFromSnapshots`, `TestForgedRecordGetsAnAlert` | Each version and suite | Stricter |
+| Tests of `session/determinism` | Moved to `protocol/adapters`. The unknown protocol is no longer Telnet | As strict |
+| `TestFindService` | `TestFindServiceTakesTheInnermostRange` | Stricter: the same cases, and ranges |
+| `TestErasedControllersRefuseARevokedOperatorBeforeTheFirstPoll` | Its steps are in a helper | As strict |
+| Checker: `ifconfig` | Its counts of packets and bytes may differ in a replay | **Looser on purpose**, for those numbers alone. A test requires that another MTU still differs |
+
+The same reader searched the tests since a676a77c for races. `TestLoginsAroundTheKillOfAProxy` would lose a session if its standby stalled for `standby_timeout`, which is now a minute there. That failure was not observed.
