@@ -28,7 +28,7 @@ They do show three things.
 
 ## Second attempt, 1b30dcb8
 
-Eight front machines and four full hosts, since the full hosts had saturated first, and six machines for attackers. Busy full hosts now
+Eight front machines and four full hosts, since the full hosts had saturated first, and six machines for attackers. In this commit busy full hosts
 [skip unlikely replays](steady-state.md), and saturated proxies admit less. Five busy loops showed at most 0.4 cores of steal time beforehand.
 
 | Scale, measured time | Valid | Unnoticed; within 150 ms | Violations | Added p99, ms | Cores: proxy, log, cheap, agent, full | Full-machine cost |

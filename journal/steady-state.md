@@ -23,7 +23,7 @@ Every figure is **one run** on an otherwise idle 32-core AMD EPYC VM, unless sta
 | Speculation suspends the oldest departed visit | A machine at its retention limit refused every follower. Keeping room ahead of demand (f37b8952) needs a size and two more call sites, and suspension is asynchronous anyway. With default limits, process ids bind first, and that pressure already suspended visits. |
 | Pools follow their backlog | A database's follower waited for a start. Taken from f37b8952. |
 | A follower is reserved at login if scripts have no think time | PostgreSQL's misses in `storm-no-think.yaml` went from 2 to 0, of about 16. |
-| While all full machines have 70% CPU load, only a session that lingers is replayed | Slow machines inflate debts, which start more replays. Not measured on separate machines, where that was seen. |
+| While all full machines have 70% CPU load, only a session that lingers is replayed | Slow machines inflate debts, which start more replays. **Reverted** (9df8c0b8): [separate machines](peak-on-96-cores.md) showed no lower cost, and any other load on a machine stopped its speculation. |
 | Admission from 5 ms of queueing | Below. |
 
 ## The misses that remain

@@ -28,8 +28,7 @@ const (
 	// slowReplyTime is added to the idle timeout of a session that waits for a reply.
 	slowReplyTime = 100 * time.Millisecond
 	// Under overload no handoff is unnoticed, and debts grow with the latencies. A replay then starts
-	// only at overloadDebt in an idle session, and at overloadAllowance in any other. Busy full machines cause
-	// only the latter, since most idle sessions escalate, and most others do not.
+	// only at overloadDebt in an idle session, and at overloadAllowance in any other.
 	overloadDebt, overloadAllowance = 30 * time.Millisecond, 200 * time.Millisecond
 )
 
@@ -60,8 +59,8 @@ type debtState struct {
 	pasteTime time.Duration
 	// isParallel is set if the last command was independent, and hasTrigger once the forecast has been told of one.
 	isParallel, hasTrigger bool
-	// isTerminalLine is set if the last command was one, and isTransfer if that was a request of a file transfer.
-	isTerminalLine, isTransfer bool
+	// isTerminalLine is set if the last command was one.
+	isTerminalLine bool
 }
 
 func (d *debtState) newStep(isAnswered bool) forecast.Step {
@@ -80,7 +79,7 @@ func (d *debtState) observeInput(input protocol.Message, isAnswered, isRequest b
 	if !isTimed(input) || isKeystroke(input) {
 		return
 	}
-	d.pasteTime, d.isTerminalLine, d.isTransfer = 0, input.Has(protocol.Interactive), isRequest
+	d.pasteTime, d.isTerminalLine = 0, input.Has(protocol.Interactive)
 	step := d.newStep(isAnswered)
 	step.IsCommand = input.Has(protocol.Submit) && !input.Has(protocol.Continue) && !isRequest
 	if d.allowance = d.forecast.ObserveInput(input, step); d.phase == debtIdle {
@@ -128,12 +127,8 @@ func (d *debtState) advanceDue(activityTime time.Duration, isAnswered bool) {
 	if allowance > triggerSlack { // Without think time, the trigger may find a command still running.
 		allowance += triggerSlack
 	}
-	switch {
-	case d.due > 0 || d.total == 0:
-	case d.pool.IsOverloaded():
+	if d.due == 0 && d.total > 0 && d.pool.IsOverloaded() {
 		threshold, allowance = max(threshold, overloadDebt), overloadAllowance
-	case allowance > triggerSlack && !d.isTransfer && d.pool.AreFullMachinesBusy():
-		allowance = overloadAllowance
 	}
 	if d.due == d.total || d.total < threshold {
 		return

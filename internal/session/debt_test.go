@@ -95,28 +95,6 @@ func TestOverloadDefersAShortReplayUntilTheTrigger(t *testing.T) {
 	h.expectEffects("open 1 full")
 }
 
-func TestBusyMachinesReplayOnlySessionsThatStay(t *testing.T) {
-	for _, isBusy := range []bool{false, true} {
-		h := newDeferringHarness(t)
-		h.hasBusyMachines = isBusy
-		h.allowances["survey"] = forecast.Allowance{Debt: 2 * triggerSlack, IdleTimeout: forecast.NoTimeout}
-		for range overloadAllowance / testLatency / 2 {
-			h.submitCommand("survey")
-			h.sendReply(0, "a")
-			h.advanceClock(testLatency)
-		}
-		if hasFollower := h.machine.legs.findRole(roleTarget) != nil; hasFollower == isBusy {
-			t.Fatalf("with isBusy %t, hasFollower is %t before the last command", isBusy, hasFollower)
-		}
-		if isBusy {
-			h.effects = nil
-			h.runExchange("last", "b")
-			h.advanceClock(testIdleTimeout)
-			h.expectEffects("open 1 full")
-		}
-	}
-}
-
 func TestUploadIsReplayedOnlyBeyondItsAllowance(t *testing.T) {
 	const blockSize, blockCount = 128 << 10, 40
 	h := newDeferringHarness(t)

@@ -26,14 +26,14 @@ const (
 // harness drives a Machine step by step and lists its effects as text. Its
 // policy escalates on "trigger", votes on "risky" and rejects "giveaway".
 type harness struct {
-	t                                           *testing.T
-	machine                                     *Machine
-	now                                         time.Duration
-	effects                                     []string
-	lead                                        time.Duration
-	hasTranslation, overloaded, hasBusyMachines bool
-	sentFlags                                   protocol.Flags
-	sentOriginalTime                            time.Duration
+	t                          *testing.T
+	machine                    *Machine
+	now                        time.Duration
+	effects                    []string
+	lead                       time.Duration
+	hasTranslation, overloaded bool
+	sentFlags                  protocol.Flags
+	sentOriginalTime           time.Duration
 	// allowances holds the forecast for some commands. The others permit no lag.
 	allowances         map[string]forecast.Allowance
 	needsReservation   bool
@@ -199,7 +199,6 @@ func (h *harness) JudgeReply(reply []protocol.Message) ([]byte, string) {
 
 func (h *harness) DrawLatency(protocol.Message) time.Duration                    { return testLatency }
 func (h *harness) DrawVoteTimeout() (time.Duration, time.Duration)               { return testVoteTimeout, 0 }
-func (h *harness) AreFullMachinesBusy() bool                                     { return h.hasBusyMachines }
 func (h *harness) IsOverloaded() bool                                            { return h.overloaded }
 func (h *harness) DrawLead(protocol.Message) time.Duration                       { return h.lead }
 func (h *harness) ObserveLead(LegID, protocol.Message, time.Duration, bool)      {}

@@ -96,8 +96,6 @@ type PoolStatus interface {
 	// IsOverloaded reports whether decoys are slow for all sessions, so that
 	// optional followers would only add to the delay.
 	IsOverloaded() bool
-	// AreFullMachinesBusy reports whether replays that are unlikely to be used would delay the others.
-	AreFullMachinesBusy() bool
 	// IsSuspect reports whether the host of the full machine decoyName has
 	// stopped answering. The caller calls Advance after the result has changed.
 	IsSuspect(decoyName string) bool

@@ -87,8 +87,6 @@ func (p policy) DrawLead(protocol.Message) time.Duration { return p.drawDuration
 // IsOverloaded changes its answer at any step, which the machine must tolerate.
 func (p policy) IsOverloaded() bool { return p.drawDuration(10) == 0 }
 
-func (p policy) AreFullMachinesBusy() bool { return p.IsOverloaded() }
-
 func (p policy) NeedsReservation() bool { return p.drawBool(0.5) }
 
 func (p policy) ObserveInput(protocol.Message, forecast.Step) forecast.Allowance {

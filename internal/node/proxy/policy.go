@@ -157,8 +157,6 @@ func (p *policy) DrawVoteTimeout() (timeout, fallbackDelay time.Duration) {
 
 func (p *policy) IsOverloaded() bool { return p.server.pressure.GetLevel() >= pressure.Elevated }
 
-func (p *policy) AreFullMachinesBusy() bool { return p.server.decoys.AreFullMachinesBusy() }
-
 func (p *policy) IsSuspect(decoyName string) bool { return p.server.decoys.IsSuspect(decoyName) }
 
 func (p *policy) NewVerifier() session.Verifier {

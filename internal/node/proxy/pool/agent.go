@@ -8,7 +8,6 @@ import (
 
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/link"
-	"decoysplice/internal/protocol"
 )
 
 var errNoLink = errors.New("the link is closed")
@@ -93,9 +92,6 @@ func (a *agentLink) applyLoadsLocked() {
 	}
 	if hasSpeedChanged {
 		a.pool.updateSpeedsLocked()
-	}
-	if slices.ContainsFunc(a.members, func(m *member) bool { return m.Tier == protocol.Full }) {
-		a.pool.updateFullLoadLocked()
 	}
 	a.updateShortcutsLocked()
 }

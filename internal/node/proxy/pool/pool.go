@@ -131,9 +131,8 @@ type Pool struct {
 	typicalOpens map[class]latencyEstimate
 
 	// The remaining fields are read without the mutex.
-	healthByDecoy       atomic.Pointer[map[string]*hostHealth]
-	speeds              atomic.Pointer[speedTable]
-	areFullMachinesBusy atomic.Bool
+	healthByDecoy atomic.Pointer[map[string]*hostHealth]
+	speeds        atomic.Pointer[speedTable]
 	// latestHosts holds the host of each tier's latest selection.
 	latestHosts map[protocol.Tier]*atomic.Pointer[hostHealth]
 }
