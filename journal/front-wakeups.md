@@ -71,6 +71,23 @@ timers, yields and the scheduler's own search for work then wake the same thread
 Confining threads keeps caches warm, but a confined thread cannot leave a CPU that another process or the hypervisor has taken. The run that switched both this and
 the suppression had a p99 of 56 ms, against 19 in the run before it.
 
+## Together
+
+`peak.yaml --scale 0.25 --warmup 70s --duration 45s --sample-share 0.05 --pacing=false` ran alternately on that VM. c3c14bee also has all other work since a676a77c.
+Every run was valid, with no violation. The total includes controllers and the switch, and not the generator.
+
+| Commit | Unnoticed | Added p99, ms | Proxy | Full | Cheap | Log | Agent | Total | Wait for the host's CPUs, s |
+|---|---|---|---|---|---|---|---|---|---|
+| a676a77c | 18.7% | 303 | 232 | 339 | 72 | 66 | 28 | 744 | 814 |
+| c3c14bee | 98.9% | 11.9 | 253 | 125 | 88 | 69 | 31 | 572 | 43 |
+| a676a77c | 100% | 11.9 | 266 | 114 | 87 | 68 | 32 | 574 | 53 |
+| c3c14bee | 100% | 8.2 | 251 | 113 | 87 | 68 | 30 | 555 | 5 |
+| a676a77c | 100% | 14.4 | 281 | 134 | 93 | 71 | 33 | 618 | 31 |
+| c3c14bee | 99.5% | 10.1 | 261 | 124 | 90 | 72 | 30 | 583 | 8 |
+
+The first run is no comparison, because its host withheld a quarter of the CPU time. In the other two pairs, proxies fell by 6 and 7%, as the trials predict, and the total by 3 and 6%.
+The older commit also waited longer for its host, so the delays show no gain for certain.
+
 ## Not built
 
 | Change | Estimate from the profiles | Why not |
