@@ -120,3 +120,6 @@ If the second holder syncs only after the round that followed the first one's lo
 With the repair of pending blobs, the variant passed 5,382 seeds without that change of the model.
 It then found [another loss](ci.md#rare-failures), by a member with an outdated inventory. A proxy that has not heard of the new agents
 for as long can still cause that one, if the former inventory is a single agent and that loses its disk.
+
+After both fixes, a build with tracing passed 45,673 further seeds of `TestModel`, 20,796 of the variant and 8,207 of `TestModelOfCellTransfer`.
+Both tests also passed 100 of 100 runs with their default seeds.
