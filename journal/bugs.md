@@ -38,7 +38,6 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
 | [cell-erased](bugs/cell-erased.md) | the loss of all disks of a cell can go unreported |  |
 | [cell-move-files](bugs/cell-move-files.md) | a visit's files stay with its former owners |  |
-| [cell-stale-proxy](bugs/cell-stale-proxy.md) | a restarted proxy asks the owners of before a change |  |
 | [failover-times-2](bugs/failover-times-2.md) | the loss of a slot changes file times |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
@@ -145,6 +144,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [capture-14](bugs/capture-14.md) | the lost end of a session was not marked |  |
 | [capture-15](bugs/capture-15.md) | a second `capture retire` stopped all replies (also operator-20) | operator-20 |
 | [capture-16](bugs/capture-16.md) | archived records counted as lost |  |
+| [cell-stale-proxy](bugs/cell-stale-proxy.md) | a restarted proxy asks the owners of before a change |  |
 | [channels-1](bugs/channels-1.md) | a risky multi-line command on stdin delivers its giveaway |  |
 | [channels-2](bugs/channels-2.md) | PostgreSQL's Flush stalls a vote, and the rows then escape it |  |
 | [channels-3](bugs/channels-3.md) | after a finished background job, all voters diverge |  |

@@ -35,7 +35,7 @@ and of the new owners. `TestModelOfCellTransfer` was written first. It cuts off 
 and in the end destroys all former owners and one disk of the new ones. 300 seeds pass. Its one failure was its own: it expected a visit that had been rightly refused not to expire.
 
 **Repair** is by group, with three proxies of different cells for each. A first design kept that during a transfer, and read the other groups without repairing them.
-But adding a cell regroups the shared agents, and an owner has not caught up until it has heard from its former peers. So the first three proxies repair everything until the former inventory expires.
+But adding a cell regroups the shared agents, and an owner has not caught up until it has heard from its former peers. So every proxy repairs everything until the former inventory expires. The first three alone [were too few](bugs/cell-move-files.md).
 
 **Found by reading:** a new cell's proxy answers probes up to a second before it has the controllers' settings. Its own file names no former owners, so a returning
 visit would have started over. Probes now carry the switch's settings version.

@@ -166,6 +166,28 @@ func TestVisitsOfOtherGroupsIgnoreALostGroup(t *testing.T) {
 	})
 }
 
+func TestAnyProxyMovesTheBlobsOfADrainedCell(t *testing.T) {
+	for _, proxyIndex := range []int{3, 6, 127} {
+		runOnCluster(t, buildCellOwners(0, "abc", "def"), func(t *testing.T, c *modelCluster) {
+			for name := range c.listOwners() {
+				c.setLink(linkName{0, name}, linkCut)
+				c.setLink(linkName{1, name}, linkCut)
+			}
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			go c.proxies[2].RunRepairs(ctx, func() int { return proxyIndex })
+			m, _ := c.enterVisit(t, newBinding(0))
+			commitDeltas(t, m, 9000)
+			leaveVisit(m)
+			c.setInventory(buildCellOwners(1, "abc", "def"))
+			for range 4 {
+				time.Sleep(returnTTL / 3)
+				c.expectPayloadSizes(t, 9000)
+			}
+		})
+	}
+}
+
 func TestEachGroupHasThreeRepairersThatContactNoOther(t *testing.T) {
 	c := NewClient(nil)
 	c.SetOwners(buildCellOwners(0, "abc", "def", "ghi", "jkl"), 0)

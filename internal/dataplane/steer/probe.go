@@ -15,7 +15,7 @@ import (
 // Probes and their replies are datagrams inside the tunnel, so they depend on the
 // same devices, routes and filters as attackers' packets.
 //
-//	probe: version u8 | flags u8 | only with several cells, the settings version i64
+//	probe: version u8 | flags u8 | only with several cells, the required settings version i64
 //	reply: version u8 | flowtable.Status
 const (
 	probePort       = 0x5c00
@@ -77,7 +77,7 @@ func (e *Endpoint) ServeProbes(ctx context.Context, getStatus func() flowtable.S
 // IsOverloaded reports whether the latest probe asked the proxy to give sessions away.
 func (e *Endpoint) IsOverloaded() bool { return e.isOverloaded.Load() }
 
-// GetSettingsVersion returns the highest by which a switch has steered flows to several cells, or 0.
+// GetSettingsVersion returns the highest that a switch with several cells has required, or 0.
 func (e *Endpoint) GetSettingsVersion() int64 { return e.settingsVersion.Load() }
 
 // AreFlowsAtHome reports whether no switch has recently known of a flow outside its home cell.

@@ -31,7 +31,8 @@ type prober struct {
 	mutex    sync.Mutex
 	detector flowtable.Detector
 	// names maps the probe address of each proxy to its name.
-	names map[netip.Addr]string
+	names    map[netip.Addr]string
+	required requiredVersion
 }
 
 func startProber(node config.Node, tunnel *tunnel) (*prober, error) {
@@ -119,6 +120,7 @@ func (p *prober) runTick(state control.State, shares map[string]int, homes flowt
 	}
 	actions := p.detector.Tick(state.Table.Proxies, max(ownIndex, 0), len(switches), state.Deployment.Steering)
 	health, statuses := p.detector.GetHealth()
+	settingsVersion := p.required.updateVersion(state.Table.Version.Settings)
 	p.mutex.Unlock()
 
 	var foreignCells []string
@@ -130,7 +132,7 @@ func (p *prober) runTick(state control.State, shares map[string]int, homes flowt
 	for _, proxy := range actions.Probes {
 		probe := []byte{probeVersion, 0}
 		if !homes.IsEmpty() {
-			probe = binary.BigEndian.AppendUint64(probe, uint64(state.Table.Version.Settings))
+			probe = binary.BigEndian.AppendUint64(probe, uint64(settingsVersion))
 		}
 		if len(foreignCells) > 0 {
 			probe[1] |= flagForeignFlows

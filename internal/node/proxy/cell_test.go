@@ -74,21 +74,18 @@ func TestProxyReportsAFlowOfAnotherCellUntilAfterItsEnd(t *testing.T) {
 }
 
 func TestProxyBehindTheSwitchesTakesNoFlows(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var lag settingsLag
-		expectReady := func(switchVersion int64, expected bool) {
-			t.Helper()
-			if err := lag.checkVersion(switchVersion); (err == nil) != expected {
-				t.Errorf("version %d against %d gives the error %v", lag.appliedVersion, switchVersion, err)
-			}
+	var lag settingsLag
+	expectReady := func(requiredVersion int64, expected bool) {
+		t.Helper()
+		if err := lag.checkVersion(requiredVersion); (err == nil) != expected {
+			t.Errorf("version %d against %d gives the error %v", lag.appliedVersion, requiredVersion, err)
 		}
-		expectReady(0, true)
-		expectReady(5, false)
-		lag.setAppliedVersion(5)
-		expectReady(6, true)
-		time.Sleep(settingsLagTimeout)
-		expectReady(6, false)
-		lag.setAppliedVersion(6)
-		expectReady(6, true)
-	})
+	}
+	expectReady(0, true)
+	expectReady(5, false)
+	lag.setAppliedVersion(5) // A proxy that restarts has its stored settings.
+	expectReady(5, true)
+	expectReady(6, false)
+	lag.setAppliedVersion(7)
+	expectReady(6, true)
 }
