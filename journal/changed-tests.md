@@ -279,3 +279,12 @@ A model that wrote none of them read the differences. Added cases and mechanical
 | Checker: `ifconfig` | Its counts of packets and bytes may differ in a replay | **Looser on purpose**, for those numbers alone. A test requires that another MTU still differs |
 
 The same reader searched the tests since a676a77c for races. `TestLoginsAroundTheKillOfAProxy` would lose a session if its standby stalled for `standby_timeout`, which is now a minute there. That failure was not observed.
+
+## Changes from fc94fe90 to bde83ef8
+
+Another model read these, and wrote none of them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `checkRepair` in the visit model | The next disk loss also waits for two copies of each proposed blob | Stricter on repair, which now has to make those copies. It postpones that fault, so `pendingblob_test.go` has the case |
+| `TestProxyBehindTheSwitchesTakesNoFlows` | The proxy gets no 10 s of lag | Stricter. `TestVersionIsRequiredAfterTheLagTimeout` has that time, at the switch |
