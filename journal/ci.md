@@ -107,7 +107,7 @@ CI refused a676a77 after two green runs.
 | `TestBackpressureOnAChannelBlocksNoOther/unread_download_on_an_emulator` | A command that arrived after an SFTP download had blocked escalated. The read counted as a write, because the exchange's copy of it has no data | The transcript decides. The test now sends commands after the block |
 | `TestReplacedPasswordIsRejectedAcrossAHostCrash` | A login to a slot that had a lease at its host's crash was refused unless the host listed it again within 2 s | It waits for the restart, as that of a departed visit does |
 | `TestReturningSourceWith400Connections`, at a load average of 120 | All logins proposed one change at once, and preempted each other for 45 s: the longest delay after a conflict was 256 ms. In virtual time, 200 members on 50 ms links did not agree in 20 s with a limit of 256 ms or 4 s, and took 5 to 10 s with 16 or 66 s | The limit is 33 s. A member stops waiting once another has made its change |
-| `TestProxyDeathWithSpeculativeFollower` | No session got a follower for a minute. By reading, a new rule stopped speculation while the machine had a CPU load of 70% | The rule is [reverted](steady-state.md) |
+| `TestProxyDeathWithSpeculativeFollower` | Its sessions have no think time, so a new rule reserved each one's follower at login, and none was opened after an input. The first guess, a rule for busy full machines, was wrong | Both rules are [reverted](steady-state.md) |
 | `TestModel`, seed 44 | A loss of confirmed data. Repairs copied only the blobs that a record named. If both holders lost their disks in turn while the author waited for a majority, it then committed and confirmed a blob without a copy, and earlier deltas in it were lost too | Repairs also copy [pending blobs](visit-log.md#pending-blobs) |
 | `TestModel` with more faults, 1 of 13,669 seeds | An unnoticed loss. A member that had left with a pending change missed the addition of two agents. When the first one then lost its disk, the member took it for a new deployment, and its empty state replaced the visit | A member follows the inventory until it is done |
 

@@ -16,13 +16,25 @@ Every figure is **one run** on an otherwise idle 32-core AMD EPYC VM, unless sta
 
 **Each goal of 99% is missed.**
 
+The table's later figures include the two reverted changes.
+
+`field.yaml --scale 0.1 --warmup 65s --duration 55s`, alternating, with 81 handoffs and no violation in each run:
+
+| Commit | Unnoticed | Wait for the host's CPUs, s |
+|---|---|---|
+| a676a77c | 91.4%, 74.1%, 86.4% | 8, 301, 6 |
+| 510b1dda | 80.2%, 88.9%, 87.7% | 215, 9, 39 |
+
+So the fall from 99.3% at 8927fcf is older than these changes, or due to the shorter warm-up; 8927fcf was not run beside them.
+Over half of the misses that were listed spend most of their time between the full machine's reply and the client. The others open their follower late.
+
 ## Changes
 
 | Change | Reason |
 |---|---|
 | Speculation suspends the oldest departed visit | A machine at its retention limit refused every follower. Keeping room ahead of demand (f37b8952) needs a size and two more call sites, and suspension is asynchronous anyway. With default limits, process ids bind first, and that pressure already suspended visits. |
 | Pools follow their backlog | A database's follower waited for a start. Taken from f37b8952. |
-| A follower is reserved at login if scripts have no think time | PostgreSQL's misses in `storm-no-think.yaml` went from 2 to 0, of about 16. |
+| A follower is reserved at login if scripts have no think time | PostgreSQL's misses in `storm-no-think.yaml` went from 2 to 0, of about 16. **Reverted** (e81ba0dc): it made a crash point of a fault test unreachable. |
 | While all full machines have 70% CPU load, only a session that lingers is replayed | Slow machines inflate debts, which start more replays. **Reverted** (9df8c0b8): [separate machines](peak-on-96-cores.md) showed no lower cost, and any other load on a machine stopped its speculation. |
 | Admission from 5 ms of queueing | Below. |
 

@@ -29,8 +29,6 @@ const (
 	trialCount = 24
 	// initialReservationCount is the number of reservations that are made before any has been of use.
 	initialReservationCount = 32
-	// A trigger within reservationLead of think time leaves none to open a slot after the first command.
-	reservationLead = 10 * time.Millisecond
 	// maximumDebt leaves half of the default hold timeout for a trigger that no forecast has expected.
 	maximumDebt = 125 * time.Millisecond
 	// pathLength is the number of contexts before a trigger that learn from it.
@@ -120,7 +118,6 @@ type Session struct {
 	path                 []uint64
 	rootHash, classHash  uint64
 	thinkTimes           thinkTimes
-	totalThinkTime       time.Duration
 	allowance            Allowance
 	last                 Step
 	isSampled, isSettled bool
@@ -142,7 +139,7 @@ func (t *Table) StartSession(protocolName string, slotCost time.Duration) Sessio
 	return Session{table: t, path: []uint64{hash}, rootHash: hash, needsReservation: needsReservation, isSampled: t.sessionCount%samplingInterval == 0}
 }
 
-// NeedsReservation reports whether enough sessions escalate on their first input, or without think time, to lease a slot at each login.
+// NeedsReservation reports whether enough sessions escalate on their first input to lease a slot at each login.
 func (s *Session) NeedsReservation() bool { return s.needsReservation }
 
 // ObserveStep returns the allowance that applies from step on.
@@ -165,9 +162,6 @@ func (s *Session) ObserveStep(step Step) Allowance {
 
 func (s *Session) observeThinkTime(step Step) {
 	s.hasIdled = s.hasIdled || step.ThinkTime >= s.allowance.IdleTimeout
-	if s.last.Class != "" {
-		s.totalThinkTime += step.ThinkTime
-	}
 	if step.IsCommand {
 		s.thinkTimes.addSample(step.ThinkTime)
 	}
@@ -216,9 +210,6 @@ func (s *Session) ObserveEscalation() {
 		if passed.leads.addSample(s.last.ThinkTime); index == len(path)-1 {
 			passed.idleBudget.refill()
 		}
-	}
-	if path[len(path)-1] != s.rootHash && s.totalThinkTime < reservationLead {
-		s.table.findContextLocked(s.rootHash, 0).idleBudget.refill()
 	}
 }
 

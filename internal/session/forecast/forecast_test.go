@@ -137,15 +137,6 @@ func TestReservationsFollowTriggersOnTheFirstCommand(t *testing.T) {
 	}
 }
 
-func TestReservationsFollowTriggersWithoutThinkTime(t *testing.T) {
-	table := &Table{}
-	runBenign(table, initialReservationCount, 0)
-	runEscalating(table, func() time.Duration { return reservationLead / 4 }, "uname", "id")
-	if s := table.StartSession("ssh", testSlotCost); !s.NeedsReservation() {
-		t.Fatal("a script without think time has caused no reservation")
-	}
-}
-
 func TestSomeSessionsAreReplayedAtOnce(t *testing.T) {
 	table, sampledCount := &Table{}, 0
 	runBenign(table, 1000, time.Second, "uname")
