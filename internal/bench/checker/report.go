@@ -40,6 +40,7 @@ type Report struct {
 	// AddedDelayByProxy and AddedDelayByStep cover the ordinary exchanges.
 	AddedDelayByProxy map[string]Quantiles `json:"added_delay_by_proxy"`
 	AddedDelayByStep  map[string]Quantiles `json:"added_delay_by_step"`
+	HandoffDelay      HandoffDelay         `json:"handoff_delay"`
 	NetworkFloor      NetworkFloor         `json:"network_floor,omitzero"`
 	Votes             VoteReport           `json:"votes"`
 	Load              LoadReport           `json:"load"`

@@ -35,6 +35,7 @@ func (c *checker) listSample() []*session {
 func (c *checker) scoreHandoffs() {
 	report, window := c.report, c.workload.GetWindow()
 	var delays []time.Duration
+	handoffs := newHandoffDelays()
 	commandCount := 0
 	for _, s := range c.sessions {
 		if s.Stream == workload.Escalating {
@@ -63,6 +64,7 @@ func (c *checker) scoreHandoffs() {
 		}
 		if miss == nil {
 			delays = append(delays, delay)
+			c.addHandoffDelay(handoffs, s.getMainTrace(), delay)
 			miss = describeSlowHandoff(s.getMainTrace(), delay)
 		}
 		if miss != nil {
@@ -71,6 +73,7 @@ func (c *checker) scoreHandoffs() {
 	}
 	slices.SortStableFunc(report.MissedHandoffs, func(a, b MissedHandoff) int { return cmp.Compare(a.TimeSeconds, b.TimeSeconds) })
 	report.AddedDelay[groupEscalate] = summarizeDelays(delays)
+	report.HandoffDelay = handoffs.summarize()
 	report.FullMachineCost = divideCounts(report.Load.DecoyCommandCounts[workload.RoleFull], commandCount)
 }
 

@@ -88,6 +88,13 @@ func TestMissedHandoffIsSplitAcrossClocks(t *testing.T) {
 	if missed.Proxy != "proxy-1" || missed.FullHost != "machine-3" || missed.AddedDelayMS != 103 || !reflect.DeepEqual(missed.Split, expected) {
 		t.Errorf("the miss is %+v with split %+v, expected %+v", missed, missed.Split, expected)
 	}
+	all := report.HandoffDelay
+	if all.Stages["to_client"].MaxMS != 6 || all.Events["follower_open"].P50MS != -3000 || all.ByScript[missed.Script].Count != 4 {
+		t.Errorf("the delays are %+v, expected four handoffs, and the split of the only one with the proxy's times", all)
+	}
+	if all.ByProxy[missed.Proxy].MaxMS != 103 || all.ByFullHost[missed.FullHost].MaxMS != 103 || all.ByScript[missed.Script].MaxMS != 103 {
+		t.Errorf("the delays are %+v, expected 103 ms for the proxy, full host and script of the miss", all)
+	}
 }
 
 func TestFallbackIsExemptOnlyAfterThreeDecoys(t *testing.T) {
