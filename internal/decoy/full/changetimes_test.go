@@ -2,6 +2,8 @@ package full
 
 import (
 	"fmt"
+	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,4 +40,45 @@ func TestStatShowsNoTimeOfTheSlot(t *testing.T) {
 	const preciseTimes = "stat -c '%y %z' /tmp/f"
 	expected := client.runCommand("echo > /tmp/f; " + preciseTimes)
 	openShell(t, restoreSnapshot(t, machine, binding, takeSnapshot(t, slot)), binding).expectOutput(preciseTimes, expected)
+}
+
+// A real server's files were last changed when they were last modified.
+func TestProgramsThatCallFstatShowNoTimeOfTheSlot(t *testing.T) {
+	testenv.Require(t, runtime.GOARCH == "amd64", "only the C library for x86-64 is patched")
+	t.Parallel()
+	for _, user := range []string{"root", "admin"} {
+		machine, binding := startMachine(t, Options{}), newBinding("ssh", user)
+		slot := acquireSlot(t, machine, binding)
+		client := openShell(t, slot, binding)
+		client.expectOutput("find /etc/{hostname,hosts,machine-id} /var/tmp /proc/cpuinfo -cmin -60", "")
+		expectChangeTime(client, "/etc/hostname", client.runCommand("stat -c %.9Y /etc/hostname"))
+		expectChangeTime(client, "../../etc/hostname", client.runCommand("stat -c %.9Y /etc/hostname"))
+
+		// The user's own change of a modification time is a change.
+		client.expectOutput(`touch -r /etc/hostname backdated; find backdated -cmin -60; perl -e 'print -C "backdated" < 1'`, "backdated\n1")
+		client.expectOutput(`perl -e 'stat "/missing" or print $!'`, "No such file or directory")
+
+		expected := client.runCommand("chmod 700 .; echo > written; stat -c %.9Z written")
+		expectChangeTime(openShell(t, restoreSnapshot(t, machine, binding, takeSnapshot(t, slot)), binding), "written", expected)
+	}
+}
+
+// expectChangeTime takes a line of seconds with nine decimals.
+func expectChangeTime(client *shellClient, path, expected string) {
+	client.t.Helper()
+	seconds, nanoseconds, _ := strings.Cut(strings.TrimSpace(expected), ".")
+	for command, output := range map[string]string{
+		"stat -c %.9Z PATH":     expected,
+		"find PATH -printf %C@": seconds + "." + nanoseconds + "0",
+		`perl -e 'open F, $ARGV[0]; print join " ", (stat F)[10], (stat $ARGV[0])[10], (lstat $ARGV[0])[10]' PATH`: seconds + " " + seconds + " " + seconds,
+		`python3 -c 'import os, sys; print(os.stat(sys.argv[1]).st_ctime_ns)' PATH`:                                seconds + nanoseconds + "\n",
+	} {
+		client.expectOutput(strings.Replace(command, "PATH", path, 1), output)
+	}
+}
+
+// du stands for an uploaded program: nothing patches its C library.
+func TestKnownIssueOfAChangeTimeThatIsTheSlots(t *testing.T) {
+	logIn(t, startMachine(t, Options{}), "root").expectOutput(
+		`echo $(($(du --time=ctime --time-style=+%s /etc/hostname | cut -f2) > $(stat -c %Z /etc/hostname)))`, "1\n")
 }

@@ -1,6 +1,8 @@
 package sandbox
 
 import (
+	"log/slog"
+	"path"
 	"slices"
 	"sync"
 	"time"
@@ -21,14 +23,30 @@ type timeCorrection struct {
 	getInitialTimes func() map[string]time.Time
 }
 
-func (s *Sandbox) newTimeCorrection(identityFiles []control.File, fileTime time.Time) timeCorrection {
-	return timeCorrection{sandbox: s, bindTime: time.Now(), fileTime: fileTime, getInitialTimes: sync.OnceValue(func() map[string]time.Time {
-		times := map[string]time.Time{}
+func (s *Sandbox) setTimeCorrection(identityFiles []control.File, fileTime time.Time) {
+	correction := timeCorrection{sandbox: s, bindTime: time.Now(), fileTime: fileTime, getInitialTimes: sync.OnceValue(func() map[string]time.Time {
+		times := map[string]time.Time{"/proc": time.Unix(fileTime.Unix(), 0)}
+		for _, device := range control.Devices {
+			times["/dev/"+device.Name] = times["/proc"]
+		}
 		for _, file := range slices.Concat(identityFiles, s.options.Layout.ListSkeleton()) {
+			if !path.IsAbs(file.Path) { // It is synthetic.
+				file.Path = "/proc/" + file.Path
+			}
 			times[file.Path] = time.Unix(fileTime.Unix()+int64(file.Delay), 0)
 		}
 		return times
 	})}
+	base := s.options.Layers[len(s.options.Layers)-1]
+	s.interceptor.SetTimeCorrection(intercept.TimeCorrection{CorrectTimes: correction.correctTimes, StartTime: s.startTime, GetStatPatch: base.getStatPatch})
+}
+
+func (l *Layer) loadStatPatch() *intercept.StatPatch {
+	patch, err := intercept.NewStatPatch(l.Files)
+	if err != nil {
+		slog.Warn("find, perl and Python will show the change times of slots", "error", err)
+	}
+	return patch
 }
 
 func (c timeCorrection) correctTimes(file intercept.FileTimes) intercept.FileTimes {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/decoy/sandbox/image"
+	"decoysplice/internal/decoy/sandbox/intercept"
 )
 
 // Layer is a read-only file tree below the overlay of sandboxes.
@@ -19,8 +20,9 @@ type Layer struct {
 	Files fs.FS
 	path  string
 	// directory is where the thread of sharedMounts finds the files.
-	directory   string
-	preloadOnce sync.Once
+	directory    string
+	preloadOnce  sync.Once
+	getStatPatch func() *intercept.StatPatch
 }
 
 // openLayers holds each layer until the process ends, so that all its machines
@@ -38,6 +40,7 @@ func OpenLayer(path string) (*Layer, error) {
 		return layer, nil
 	}
 	layer := &Layer{Files: os.DirFS(path), path: path, directory: fmt.Sprint("layer", len(openLayers.byPath))}
+	layer.getStatPatch = sync.OnceValue(layer.loadStatPatch)
 	if HasIDRanges() {
 		shared, err := getSharedMounts()
 		if err == nil {

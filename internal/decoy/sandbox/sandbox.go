@@ -144,7 +144,7 @@ func startGuest(ctx context.Context, options Options, archive *os.File) (*Sandbo
 	}
 	guestContext, reportExit := context.WithCancelCause(context.Background())
 	sandbox := newSandbox(&instance{options: options, machine: hardware.Default, process: process, hostID: launch.HostID, startTime: audit.GetFileClock(), guestContext: guestContext}, conn)
-	sandbox.interceptor.RootHostID = launch.HostID
+	sandbox.interceptor.RootHostID, sandbox.interceptor.IDs = launch.HostID, launch
 	if launch.Account.UID != 0 {
 		sandbox.interceptor.RootHostID = -1
 	}
@@ -290,9 +290,7 @@ func (s *Sandbox) Bind(binding protocol.Binding, network NetworkHooks) error {
 	}
 	request.Files = append(request.Files, hostKeys...)
 	s.addHardware(request, binding)
-	if HasIDRanges() {
-		s.interceptor.SetTimeCorrection(s.newTimeCorrection(slices.Clone(request.Files), s.options.Layout.GetFileTime(binding)).correctTimes)
-	}
+	s.setTimeCorrection(slices.Clone(request.Files), s.options.Layout.GetFileTime(binding))
 	if s.isRestored {
 		request.Files = removeArchivedFiles(request.Files)
 	}

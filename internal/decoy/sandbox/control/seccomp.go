@@ -6,6 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// ReadlinkNumber is that of readlink(2) on x86-64. On arm64, no filter intercepts this number.
+const ReadlinkNumber = 89
+
 // Notification is struct seccomp_notif.
 type Notification struct {
 	ID        uint64

@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/decoy/sandbox/control"
 )
 
 // deniedSystemCalls lists calls that need none of the dropped capabilities and
@@ -59,7 +61,9 @@ func listInterceptedCalls(architecture uint32) []interceptedCall {
 		calls = append(calls, interceptedCall{unix.SYS_CONNECT, 2, addressSize}, interceptedCall{unix.SYS_SENDTO, 5, addressSize})
 	}
 	if architecture == unix.AUDIT_ARCH_X86_64 {
-		calls = append(calls, interceptedCall{mkdirNumber, 1, 0o700})
+		// Python draws its hash secret once, at its start.
+		const hashSecretSize = 24
+		calls = append(calls, interceptedCall{mkdirNumber, 1, 0o700}, interceptedCall{unix.SYS_GETRANDOM, 1, hashSecretSize})
 	}
 	return calls
 }
@@ -153,6 +157,11 @@ func buildSeccompFilter(architecture, interceptAction uint32, ownsKernel bool) [
 	otherDirectoryAction := allow
 	if architecture != unix.AUDIT_ARCH_X86_64 {
 		otherDirectoryAction = intercept
+	} else {
+		// perl starts by reading /proc/self/exe. ttyname passes the same size, but a path on the stack.
+		filter = append(filter, jump(unix.BPF_JEQ, control.ReadlinkNumber, 0, 6),
+			load(firstArgumentOffset+2*argumentSize), jump(unix.BPF_JEQ, unix.PathMax-1, 0, 3),
+			load(firstArgumentOffset+argumentSize/2), jump(unix.BPF_JGE, firstLibraryAddress, 1, 0), intercept, allow)
 	}
 	filter = append(filter,
 		jump(unix.BPF_JEQ, unix.SYS_OPENAT, 0, 8),

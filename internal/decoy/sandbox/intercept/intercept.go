@@ -56,13 +56,15 @@ type Hooks struct {
 type Handler struct {
 	// RootHostID is the host's id for the sandbox's root, or -1. It is set before Start.
 	RootHostID int
+	// IDs is the sandbox's mapping of user ids. It is set before Start.
+	IDs control.Launch
 
 	isListening, hasLastingState, hasMessageQueues atomic.Bool
 
 	// systemName is nil while uname(2) needs no change.
-	systemName   atomic.Pointer[unix.Utsname]
-	machine      atomic.Pointer[hardware.Machine]
-	correctTimes atomic.Pointer[func(FileTimes) FileTimes]
+	systemName     atomic.Pointer[unix.Utsname]
+	machine        atomic.Pointer[hardware.Machine]
+	timeCorrection atomic.Pointer[TimeCorrection]
 
 	destinationStart sync.Once
 	destinationCalls *rate.Limiter
@@ -218,9 +220,10 @@ func (h *Handler) answerNotification(raw syscall.RawConn, listener uintptr) {
 		result.ID = call.ID
 		_ = raw.Control(func(listener uintptr) { control.CallListener(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, &result) }) // fails once the sandbox has ended
 	}
-	if call.Number == unix.SYS_UNAME || call.Number == unix.SYS_SCHED_GETAFFINITY {
-		answer() // Each shell makes such a call, which runs no hook.
-	} else {
+	switch call.Number {
+	case unix.SYS_UNAME, unix.SYS_SCHED_GETAFFINITY, unix.SYS_GETRANDOM, control.ReadlinkNumber:
+		answer() // Each shell or interpreter makes such a call, which runs no hook.
+	default:
 		go answer() // It lasts while a thread of the sandbox waits, so the process limit bounds the goroutines.
 	}
 }
@@ -246,10 +249,6 @@ func (h *Handler) decideCall(call notification, isPending func() bool) response 
 		return continueResponse
 	case unix.SYS_CONNECT, unix.SYS_SENDTO:
 		h.delayDestination()
-	case unix.SYS_UNAME:
-		if h.systemName.Load() == nil {
-			return continueResponse
-		}
 	}
 	caller, err := openProcess(call.PID)
 	if err == nil {
@@ -266,7 +265,10 @@ func (h *Handler) decideCall(call notification, isPending func() bool) response 
 	case call.Number == unix.SYS_SCHED_GETAFFINITY:
 		return caller.reportAffinity(h.getHardware(), call.Arguments)
 	case call.Number == unix.SYS_UNAME:
+		h.patchStat(caller)
 		return h.reportSystemName(caller, call.Arguments)
+	case call.Number == unix.SYS_GETRANDOM || call.Number == control.ReadlinkNumber:
+		h.patchStat(caller)
 	case call.Number == unix.SYS_CONNECT || call.Number == unix.SYS_SENDTO:
 		h.prepareDestination(caller, call)
 	case call.Number == unix.SYS_SOCKET:

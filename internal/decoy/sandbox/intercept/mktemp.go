@@ -14,7 +14,7 @@ import (
 // prints the same buffer that it passes to the kernel.
 func (p *process) replaceTempName(address int64, fill func(name []byte)) {
 	template := shell.DefaultTempTemplate
-	for _, argument := range p.arguments[1:] {
+	for _, argument := range p.getArguments()[1:] {
 		if strings.HasPrefix(argument, "--s") { // --suffix moves the random part
 			return
 		}

@@ -17,7 +17,7 @@ import (
 type process struct {
 	// directory is /proc/PID, and memory is its file "mem".
 	directory, memory int
-	arguments         []string // nil before getName
+	arguments         []string // nil before getArguments
 }
 
 // openProcess avoids package os, whose files would take five more system calls each.
@@ -39,11 +39,20 @@ func (p *process) close() {
 	unix.Close(p.directory)
 }
 
-func (p *process) getName() string {
+func (p *process) getArguments() []string {
 	if p.arguments == nil {
 		p.arguments = strings.Split(p.readFile("cmdline"), "\x00")
 	}
-	return path.Base(p.arguments[0])
+	return p.arguments
+}
+
+func (p *process) getName() string { return path.Base(p.getArguments()[0]) }
+
+// readLink returns the target of a link in /proc/PID, or "" after an error.
+func (p *process) readLink(name string) string {
+	var target [unix.PathMax]byte
+	size, _ := unix.Readlinkat(p.directory, name, target[:])
+	return string(target[:max(size, 0)])
 }
 
 // getUserID returns the host's id of the effective user, or -2 after an error.
@@ -79,9 +88,10 @@ func (p *process) readMemory(address, size int64) []byte {
 	return data[:max(count, 0)]
 }
 
-// writeMemory ignores errors, after which the program runs unchanged.
-func (p *process) writeMemory(address int64, data []byte) {
-	_, _ = unix.Pwrite(p.memory, data, address)
+// writeMemory can fail, after which the program runs unchanged.
+func (p *process) writeMemory(address int64, data []byte) (ok bool) {
+	size, _ := unix.Pwrite(p.memory, data, address)
+	return size == len(data)
 }
 
 var guestSession = regexp.MustCompile(`\nNSsid:.*\t1\n`)

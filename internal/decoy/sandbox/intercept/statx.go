@@ -17,33 +17,38 @@ type FileTimes struct {
 	ModTime, ChangeTime, BirthTime time.Time
 }
 
-// SetTimeCorrection sets the function that gives a file the change and birth times of a
-// real machine, which no system call can set. It requires that the sandbox has a range of ids.
-func (h *Handler) SetTimeCorrection(correct func(FileTimes) FileTimes) {
-	h.correctTimes.Store(&correct)
+// TimeCorrection gives files the change and birth times of a real machine, which no system call can set.
+type TimeCorrection struct {
+	// CorrectTimes must keep a change time that precedes StartTime or equals the modification time.
+	CorrectTimes func(FileTimes) FileTimes
+	StartTime    time.Time
+	// GetStatPatch returns nil if the image has none.
+	GetStatPatch func() *StatPatch
 }
+
+// SetTimeCorrection replaces that of an earlier binding.
+func (h *Handler) SetTimeCorrection(correction TimeCorrection) { h.timeCorrection.Store(&correction) }
 
 // answerStatx leaves every error, and each file with correct times, to the kernel.
 func (h *Handler) answerStatx(caller *process, arguments [6]uint64) response {
-	const idCount = 1 << 16
-	correct := h.correctTimes.Load()
-	if correct == nil || h.RootHostID < 0 {
+	correction := h.timeCorrection.Load()
+	if correction == nil {
 		return continueResponse
 	}
-	file, err := caller.openStatxTarget(arguments, caller.getUserID() == h.RootHostID)
+	userID := caller.getUserID()
+	file, err := caller.openStatxTarget(arguments, userID, userID == h.RootHostID)
 	if err != nil {
 		return continueResponse
 	}
 	defer unix.Close(file)
 	var status unix.Statx_t
-	if unix.Statx(file, "", unix.AT_EMPTY_PATH, int(uint32(arguments[3])), &status) != nil {
+	if unix.Statx(file, "", unix.AT_EMPTY_PATH, int(uint32(arguments[3]))|unix.STATX_BASIC_STATS, &status) != nil {
 		return continueResponse
 	}
 	actual := FileTimes{ModTime: decodeTime(status.Mtime), ChangeTime: decodeTime(status.Ctime), BirthTime: decodeTime(status.Btime)}
 	actual.Path, _ = os.Readlink(fmt.Sprint("/proc/self/fd/", file)) // It is empty if it is too long.
-	shown := (*correct)(actual)
-	status.Uid, status.Gid = status.Uid-uint32(h.RootHostID), status.Gid-uint32(h.RootHostID)
-	if shown == actual || status.Uid >= idCount || status.Gid >= idCount {
+	shown := correction.CorrectTimes(actual)
+	if shown == actual || !h.translateOwner(&status) {
 		return continueResponse
 	}
 	status.Ctime, status.Btime = encodeTime(shown.ChangeTime), encodeTime(shown.BirthTime)
@@ -51,14 +56,35 @@ func (h *Handler) answerStatx(caller *process, arguments [6]uint64) response {
 	return response{}
 }
 
-// openStatxTarget fails unless the caller would reach the same file.
-func (p *process) openStatxTarget(arguments [6]uint64, isRoot bool) (int, error) {
+// translateOwner replaces the host's ids in status by the sandbox's.
+func (h *Handler) translateOwner(status *unix.Statx_t) (isMapped bool) {
+	hostID, idCount := uint32(h.IDs.HostID), uint32(h.IDs.IDCount)
+	if idCount == 1 {
+		isMapped = status.Uid == hostID && int(status.Gid) == os.Getegid()
+		status.Uid, status.Gid = uint32(h.IDs.Account.UID), uint32(h.IDs.Account.GID)
+		return isMapped
+	}
+	status.Uid, status.Gid = status.Uid-hostID, status.Gid-hostID
+	return idCount == 0 || status.Uid < idCount && status.Gid < idCount
+}
+
+// openStatxTarget fails unless the caller, whose id on the host is userID, would reach the same file.
+func (p *process) openStatxTarget(arguments [6]uint64, userID int, isRoot bool) (int, error) {
 	target, origin := p.readPath(arguments[1]), fmt.Sprint("fd/", int32(arguments[0]))
+	if int32(arguments[0]) == unix.AT_FDCWD {
+		origin = "cwd"
+	}
+	if target == "" && arguments[2]&unix.AT_EMPTY_PATH != 0 {
+		return p.openEntry(origin)
+	}
+	if !path.IsAbs(target) && strings.Contains(target, "..") { // It may leave origin.
+		if originPath := p.readLink(origin); path.IsAbs(originPath) && p.readLink("root") == "/" {
+			target = originPath + "/" + target
+		}
+	}
 	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_MAGICLINKS}
 	if path.IsAbs(target) {
 		origin, how.Resolve = "root", unix.RESOLVE_IN_ROOT|unix.RESOLVE_NO_MAGICLINKS
-	} else if int32(arguments[0]) == unix.AT_FDCWD {
-		origin = "cwd"
 	}
 	if arguments[2]&unix.AT_SYMLINK_NOFOLLOW != 0 {
 		how.Flags |= unix.O_NOFOLLOW
@@ -69,15 +95,25 @@ func (p *process) openStatxTarget(arguments [6]uint64, isRoot bool) (int, error)
 	}
 	defer unix.Close(directory)
 	if !isRoot {
-		if how.Resolve |= unix.RESOLVE_NO_SYMLINKS; !isSearchableByAll(directory, target, how) {
+		if how.Resolve |= unix.RESOLVE_NO_SYMLINKS; !isSearchable(directory, target, how, userID) {
 			return -1, unix.EACCES
 		}
 	}
-	return unix.Openat2(directory, target, &how)
+	return openConfined(directory, target, how)
 }
 
-// isSearchableByAll checks the modes of origin, and of the directories in target.
-func isSearchableByAll(origin int, target string, how unix.OpenHow) bool {
+// openConfined repeats a resolution of "..", which fails if any rename or mount of the host overlaps it.
+func openConfined(directory int, target string, how unix.OpenHow) (int, error) {
+	const attemptLimit = 64
+	for attempt := 1; ; attempt++ {
+		if file, err := unix.Openat2(directory, target, &how); err != unix.EAGAIN || attempt == attemptLimit {
+			return file, err
+		}
+	}
+}
+
+// isSearchable reports whether origin and each directory in target let its owner userID, or all users, search it.
+func isSearchable(origin int, target string, how unix.OpenHow, userID int) bool {
 	const maxDepth = 16
 	if strings.Count(target, "/") > maxDepth {
 		return false
@@ -86,13 +122,17 @@ func isSearchableByAll(origin int, target string, how unix.OpenHow) bool {
 		if character != '/' {
 			continue
 		}
-		directory, err := unix.Openat2(origin, ("./" + target)[:index+1], &how)
+		directory, err := openConfined(origin, ("./" + target)[:index+1], how)
 		if err != nil {
 			return false
 		}
 		var status unix.Stat_t
 		err = unix.Fstat(directory, &status)
-		if unix.Close(directory); err != nil || status.Mode&0o111 != 0o111 {
+		requiredMode := uint32(0o111)
+		if int(status.Uid) == userID {
+			requiredMode = 0o100
+		}
+		if unix.Close(directory); err != nil || status.Mode&requiredMode != requiredMode {
 			return false
 		}
 	}
