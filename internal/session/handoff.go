@@ -47,6 +47,9 @@ func (m *Machine) Escalate(now time.Duration, trigger *rules.Trigger) {
 // PrefersWholeVM reports whether a trigger has asked for a whole virtual machine.
 func (m *Machine) PrefersWholeVM() bool { return m.handoff.prefersWholeVM }
 
+// HasTarget reports whether a full machine replays the session for a handoff.
+func (m *Machine) HasTarget() bool { return m.legs.findRole(roleTarget) != nil }
+
 // HandleLegClaimed reports that leg id can no longer be evicted.
 func (m *Machine) HandleLegClaimed(id LegID) {
 	if l := m.legs.findLeg(id); l != nil {

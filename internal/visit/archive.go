@@ -18,11 +18,21 @@ func (s State) HasArchive() bool { return s.Archive != Blob{} }
 // slot. It follows the member's appends, and has no effect if the log has another version, if the visit
 // has an archive, or unless State.CanPublish. The log stays until SaveArchive.
 func (m *Member) SetSlot(next Slot, version uint64) {
+	m.propose(func(state *State) { state.setSlot(m.session.SessionID, next, version) })
+}
+
+// SetDirtySlot is SetSlot and MarkDirty in one change.
+func (m *Member) SetDirtySlot(next Slot, version uint64) {
 	m.propose(func(state *State) {
-		if state.Version == version && !state.Pin.PreventsHandoff(m.session.SessionID) && !state.HasArchive() && state.CanPublish(m.session.SessionID) {
-			state.Slot, state.MissingSlot = next, Slot{}
-		}
+		state.setSlot(m.session.SessionID, next, version)
+		state.markDirty(m.session.SessionID, next)
 	})
+}
+
+func (s *State) setSlot(sessionID string, next Slot, version uint64) {
+	if s.Version == version && !s.Pin.PreventsHandoff(sessionID) && !s.HasArchive() && s.CanPublish(sessionID) {
+		s.Slot, s.MissingSlot = next, Slot{}
+	}
 }
 
 // SetRestoredSlot makes next, which is a restoration of basis.Archive, the visit's slot, if it has
@@ -41,14 +51,29 @@ func (m *Member) SetRestoredSlot(next Slot, basis State) {
 func (m *Member) MarkDirty(used Slot) {
 	m.update(func() {
 		m.refreshViewsLocked() // Most calls change nothing, which only current views can show.
-		m.proposeLocked(func(state *State) {
-			if state.Slot != used {
-				return
-			}
-			if state.addWriter(m.session.SessionID); state.IsArchiving {
-				state.IsArchiving, state.Generation = false, state.Generation+1
-			}
-		})
+		m.proposeLocked(func(state *State) { state.markDirty(m.session.SessionID, used) })
+	})
+}
+
+func (s *State) markDirty(sessionID string, used Slot) {
+	if s.Slot != used {
+		return
+	}
+	if s.addWriter(sessionID); s.IsArchiving {
+		s.IsArchiving, s.Generation = false, s.Generation+1
+	}
+}
+
+// ClearDirtyMark undoes the session's MarkDirty, unless another session has marked the slot too. It follows
+// Fence, in a successor that knows that no former owner has sent the attacker a slot's output.
+func (m *Member) ClearDirtyMark() {
+	m.propose(func(state *State) {
+		if state.Writer != m.session.SessionID {
+			return
+		}
+		if state.Writer = ""; !state.HasArchive() {
+			state.MissingSlot = Slot{}
+		}
 	})
 }
 

@@ -298,11 +298,32 @@ func (c *modelConnection) runCommand() (isEnded bool, err error) {
 		c.writes = append(c.writes, name)
 	}
 	c.observe(c.writes, c.minimumCount)
+	if c.drawInt(4) == 0 {
+		c.member.PrepareChange()
+		c.sleepUpTo(50 * time.Millisecond)
+	}
 	if err := c.appendDeltas(); err != nil || c.drawInt(12) > 0 {
 		return false, err
 	}
-	c.member.SetSlot(c.createSlot(c.writes), uint64(len(c.writes)))
+	c.handOff()
 	return false, nil
+}
+
+// handOff may move the session to a proxy whose checkpoint precedes the handoff.
+func (c *modelConnection) handOff() {
+	setSlot := []func(Slot, uint64){c.member.SetSlot, c.member.SetDirtySlot}[c.drawInt(2)]
+	if setSlot(c.createSlot(c.writes), uint64(len(c.writes))); c.drawInt(3) == 0 {
+		c.sleepUpTo(20 * time.Millisecond)
+		defer c.moveSession().Leave()
+		c.member.ClearDirtyMark()
+	}
+}
+
+func (c *modelConnection) moveSession() (former *Member) {
+	former, c.member = c.member, c.trackMember(joinSession(c.proxies[c.drawInt(len(c.proxies))], 0, c.sessionID))
+	c.member.Fence(former.session.Epoch + 1)
+	c.member.Hold()
+	return former
 }
 
 // appendDeltas may move the session to another proxy, while the former one keeps running.
@@ -318,11 +339,7 @@ func (c *modelConnection) appendDeltas() error {
 		c.sleepUpTo(4 * time.Millisecond)
 	}
 	if c.drawInt(6) == 0 {
-		former := c.member
-		defer former.Leave()
-		c.member = c.trackMember(joinSession(c.proxies[c.drawInt(len(c.proxies))], 0, c.sessionID))
-		c.member.Fence(former.session.Epoch + 1)
-		c.member.Hold()
+		defer c.moveSession().Leave()
 		for index, name := range c.writes[firstIndex:] {
 			c.member.Append(uint64(firstIndex+index+1), buildDelta(name))
 		}

@@ -98,13 +98,11 @@ func (m *Member) advanceProposalLocked() {
 			p.commitChanges(len(p.changes))
 		case p.phase == phaseDelayed:
 			return
-		case p.phase == phaseIdle && m.record.hasState() && m.record.Ballot == p.ballot && highest == p.ballot:
-			p.ballot.Step++ // The owners' promise still holds.
+		case p.phase == phaseIdle && m.hasPromiseLocked():
+			p.ballot.Step++
 			m.sendBatchLocked()
 		case p.phase == phaseIdle:
-			m.needsAllOwners = true
-			m.joinOwnersLocked()
-			p.phase, p.ballot = phasePreparing, ballot{Number: max(highest.Number+1, m.client.getTime().UnixMilli()), Proposer: rand.Uint64()}
+			m.requestPromiseLocked()
 		case highest.isAbove(p.ballot):
 			m.delayProposalLocked()
 		case p.phase == phasePreparing && m.hasQuorumLocked(func(owner *ownerLink) bool { return owner.view.Promise == p.ballot }):
@@ -113,6 +111,27 @@ func (m *Member) advanceProposalLocked() {
 			return
 		}
 	}
+}
+
+// PrepareChange asks the owners for their promise, so that the member's next change takes one round trip and one sync.
+func (m *Member) PrepareChange() {
+	m.update(func() {
+		if m.proposal.phase == phaseIdle && !m.hasPromiseLocked() {
+			m.requestPromiseLocked()
+		}
+	})
+}
+
+// hasPromiseLocked reports whether the promise for the member's last change still holds.
+func (m *Member) hasPromiseLocked() bool {
+	return m.record.hasState() && m.record.Ballot == m.proposal.ballot && m.findHighestBallotLocked() == m.proposal.ballot
+}
+
+func (m *Member) requestPromiseLocked() {
+	m.needsAllOwners = true
+	m.joinOwnersLocked()
+	number := max(m.findHighestBallotLocked().Number+1, m.client.getTime().UnixMilli())
+	m.proposal.phase, m.proposal.ballot = phasePreparing, ballot{Number: number, Proposer: rand.Uint64()}
 }
 
 func (m *Member) findHighestBallotLocked() ballot {

@@ -98,9 +98,9 @@ type pendingCommit struct {
 	point    releasePoint
 	legs     []committedLeg
 	// These have effects under the relay's mutex.
-	releasesInputs, releasesMark bool
-	recyclable                   []protocol.Message
-	confirmed                    chan<- error
+	releasesInputs bool
+	recyclable     []protocol.Message
+	confirmed      chan<- error
 }
 
 // committedLeg is a leg's position in a commit.
@@ -265,7 +265,6 @@ func (r *relay) beginCommitLocked(next *pendingCommit) {
 	r.listCommittedLegsLocked(next)
 	r.takeRecyclableLocked(next)
 	r.joinTransferLocked(next)
-	next.releasesMark = r.visit.isMarkWithheld
 	r.socket.log.StartFlush()
 	if next.requiredSequence == 0 && r.isStoredLocked(next.requiredVersion) {
 		r.submitCommitLocked(next)
@@ -323,7 +322,7 @@ func (r *relay) submitCommitLocked(next *pendingCommit) {
 // sessions. Its output waits for that batch too, or it belongs to an upload, which is pipelined.
 func (r *relay) canFollowFlush(queued *pendingCommit) bool {
 	switch {
-	case queued.releasesInputs || queued.releasesMark || queued.confirmed != nil:
+	case queued.releasesInputs || queued.confirmed != nil:
 		return false
 	case queued.requiredSequence > 0:
 		return r.server.capture.IsFlushDue()
@@ -349,7 +348,7 @@ func (r *relay) handleConfirmed(confirmed *pendingCommit) {
 	if confirmed.confirmed != nil {
 		confirmed.confirmed <- nil
 	}
-	if !confirmed.releasesInputs && !confirmed.releasesMark && len(confirmed.recyclable) == 0 {
+	if !confirmed.releasesInputs && len(confirmed.recyclable) == 0 {
 		if k.isInFlight.Store(false); r.socket.queue.isCommitDue.Load() {
 			r.server.workers.Go(k.commitIfDue)
 		}
@@ -361,9 +360,6 @@ func (r *relay) handleConfirmed(confirmed *pendingCommit) {
 		defer r.mutex.Unlock()
 		r.stepLocked(func(time.Duration) {
 			r.releaseInputsLocked(confirmed.legs)
-			if confirmed.releasesMark {
-				r.releaseMarkLocked()
-			}
 			r.recycleInputsLocked(confirmed.recyclable)
 		})
 		k.isInFlight.Store(false)

@@ -171,7 +171,13 @@ func (p *testProxy) startWrappedSession(wrap func(*testAttacker) protocol.Conn) 
 	c.socket.capacityContext, c.socket.queue.changed.L = c.socket.ctx, &c.socket.queue.mutex
 	a := &testAttacker{p.t, &c.socket, make(chan protocol.Message), make(chan protocol.Message, 1000), make(chan string, 1)}
 	go func() {
+		c.joinVisit()
+		defer c.leaveVisit()
+		if err := c.enterVisit(); err != nil {
+			p.t.Error(err)
+		}
 		r := newRelay(c, wrap(a))
+		c.relay.Store(r)
 		p.relays.Store(r.binding.SessionID, r)
 		reason := r.run()
 		c.socket.log.Close()

@@ -48,8 +48,8 @@ type visitState struct {
 	mayHaveWritten bool
 	// isDirty is set once this proxy has called visit.Member.MarkDirty for slot.
 	isDirty bool
-	// isMarkWithheld delays that call until a commit has the handoff. A successor without it removes a clean slot.
-	isMarkWithheld bool
+	// isPrepared is set once this proxy has called visit.Member.PrepareChange for a handoff.
+	isPrepared bool
 	// hasLapsed is set if the session may have run a command without knowing the visit's state.
 	hasLapsed bool
 	renewer   slotRenewer
@@ -214,6 +214,7 @@ func (r *relay) resumeVisit() {
 	switch {
 	case r.machine.GetTier() == protocol.Cheap:
 		v.member.Fence(r.owner.epoch)
+		v.member.ClearDirtyMark() // No output of a slot leaves before a checkpoint has the handoff.
 	case v.slot.SessionID == r.binding.SessionID:
 		v.member.Fence(r.owner.epoch)
 		v.member.SetSlot(v.slot, r.machine.GetLogVersion())

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/session"
 	"decoysplice/internal/visit"
@@ -11,21 +12,21 @@ import (
 
 // RetainLeg implements session.Effects.
 func (e *effects) RetainLeg(id session.LegID) {
-	l, v := e.legs[id], &e.visit
+	r, l, v := (*relay)(e), e.legs[id], &e.visit
+	v.mayHaveWritten = v.mayHaveWritten || e.machine.MayWriteLater()
 	if v.slot, v.isDirty = l.request.Slot, false; v.slot == (visit.Slot{}) {
 		l.lease.Retain()
 		l.isRetained = true
 		v.slot, v.isSlotPending = visit.Slot{Decoy: l.lease.Decoy(), SessionID: e.binding.SessionID, Leg: int(id)}, true
-		v.member.SetSlot(v.slot, e.machine.GetLogVersion())
+		if v.mayHaveWritten {
+			v.member.SetDirtySlot(v.slot, e.machine.GetLogVersion())
+			r.recordMarkLocked()
+		} else {
+			v.member.SetSlot(v.slot, e.machine.GetLogVersion())
+		}
 	}
-	v.mayHaveWritten = v.mayHaveWritten || e.machine.MayWriteLater()
-	v.isMarkWithheld = e.commits.hasCheckpoint
-	(*relay)(e).markDirtyLocked()
-}
-
-func (r *relay) releaseMarkLocked() {
-	r.visit.isMarkWithheld = false
 	r.markDirtyLocked()
+	failpoint.Reach("after-retain", e.server.node.Name)
 }
 
 // AdmitOutput implements session.Visit.
@@ -33,7 +34,7 @@ func (e *effects) AdmitOutput() bool {
 	r, v := (*relay)(e), &e.visit
 	status, isFull := v.member.GetStatus(), r.machine.GetTier() == protocol.Full
 	switch {
-	case status.IsFenced, v.isMarkWithheld:
+	case status.IsFenced:
 		return false
 	case !status.HasQuorum && (!isFull || status.IsSplit || status.Slot != v.slot):
 		v.hasLapsed = true
@@ -76,9 +77,6 @@ func (r *relay) announceWriteLocked(input protocol.Message) {
 // Even a reader does once the slot has been written, since it may see a later write of a background job.
 func (r *relay) markDirtyLocked() (isNeeded bool) {
 	v, status := &r.visit, r.visit.member.GetStatus()
-	if v.isMarkWithheld {
-		return true
-	}
 	if !v.mayHaveWritten && !v.isDirty && !status.IsDirty() && !status.HasArchive() {
 		return false
 	}
@@ -87,11 +85,15 @@ func (r *relay) markDirtyLocked() (isNeeded bool) {
 		status = v.member.GetStatus()
 	}
 	if (status.Slot == v.slot || v.isSlotPending) && (!v.isDirty || !status.HasWriter(r.binding.SessionID) && !status.IsPending) {
-		v.isDirty, v.idle.isLazy = true, false
 		v.member.MarkDirty(v.slot)
-		r.startIdleSaverLocked()
+		r.recordMarkLocked()
 	}
 	return true
+}
+
+func (r *relay) recordMarkLocked() {
+	r.visit.isDirty, r.visit.idle.isLazy = true, false
+	r.startIdleSaverLocked()
 }
 
 // isOutdatedLocked reports whether the primary lacks a write of another connection that no delta describes.

@@ -64,6 +64,10 @@ func (r *relay) advanceVisitLocked() {
 		if status := v.member.GetStatus(); status.IsSplit && status.IsAlone {
 			v.member.EndSplit()
 		}
+		if !v.isPrepared && r.machine.HasTarget() {
+			v.isPrepared = true
+			v.member.PrepareChange()
+		}
 	}
 }
 

@@ -1,0 +1,68 @@
+package proxy
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/visit"
+)
+
+// limitedOwner drops the requests of a member that follow the permitted count. An owner syncs at most once for each request.
+type limitedOwner struct {
+	protocol.Conn
+	permittedCount *atomic.Int64
+}
+
+func (o limitedOwner) Write(requests ...protocol.Message) error {
+	if o.permittedCount.Add(-1) < 0 {
+		return nil
+	}
+	return o.Conn.Write(requests...)
+}
+
+// startVisitOwner gives the sessions of p a visit with one owner.
+func (p *testProxy) startVisitOwner(permittedCount *atomic.Int64) {
+	directory := visit.NewDirectory(time.Hour)
+	p.settings.Load().deployment.ReturnTTL = time.Hour
+	p.visits = visit.NewClient(func(_ context.Context, _ string, binding protocol.Binding) (protocol.Conn, error) {
+		return limitedOwner{directory.Join(binding), permittedCount}, nil
+	})
+	p.visits.SetOwners(visit.Owners{Agents: []string{"agent"}}, time.Hour)
+}
+
+func (p *testProxy) getOnlyRelay() (found *relay) {
+	for _, r := range p.relays.Range {
+		found = r.(*relay)
+	}
+	return found
+}
+
+func TestHandoffWaitsForOneRoundOfItsVisitsOwners(t *testing.T) {
+	var permittedCount atomic.Int64
+	permittedCount.Store(1000)
+	p := startTestProxy(t)
+	p.startVisitOwner(&permittedCount)
+	a := p.startSession()
+	a.runCommand("id", "1")
+	r := p.getOnlyRelay()
+	testenv.WaitUntil(t, "the session has a target", func() bool {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		return r.machine.HasTarget()
+	})
+	r.visit.member.RefreshViews()
+	testenv.WaitUntil(t, "the owner has answered all requests", func() bool { return r.visit.member.GetStatus().HasQuorum })
+
+	permittedCount.Store(1)
+	a.sendCommand("trigger")
+	testenv.WaitUntil(t, "the trigger is answered", func() bool { return len(a.outputs) > 0 })
+	a.expectReply("2 full")
+	if status := r.visit.member.GetStatus(); status.IsPending || !status.HasSlot() || !status.IsDirty() {
+		t.Errorf("the visit has the status %+v after the reply, expected a committed, dirty slot", status)
+	}
+	a.endSession()
+}
