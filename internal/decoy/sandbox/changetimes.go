@@ -25,9 +25,9 @@ type timeCorrection struct {
 
 func (s *Sandbox) setTimeCorrection(identityFiles []control.File, fileTime time.Time) {
 	correction := timeCorrection{sandbox: s, bindTime: time.Now(), fileTime: fileTime, getInitialTimes: sync.OnceValue(func() map[string]time.Time {
-		times := map[string]time.Time{"/proc": time.Unix(fileTime.Unix(), 0)}
+		times := map[string]time.Time{} // It must lack /proc, whose change time tells the persona learner the slot's age.
 		for _, device := range control.Devices {
-			times["/dev/"+device.Name] = times["/proc"]
+			times["/dev/"+device.Name] = time.Unix(fileTime.Unix(), 0)
 		}
 		for _, file := range slices.Concat(identityFiles, s.options.Layout.ListSkeleton()) {
 			if !path.IsAbs(file.Path) { // It is synthetic.
