@@ -57,7 +57,7 @@ func (m *Machine) HandleTakeover(now time.Duration) {
 	if h := &m.handoff; h.phase.isHolding() {
 		h.holdDeadline, h.contest.startTime = m.now+h.holdDeadline-h.holdStart, m.now
 	}
-	if m.primary == nil {
+	if m.failover.deadline > 0 {
 		m.failover.deadline += gap
 	}
 }
