@@ -109,6 +109,7 @@ func runAgent(command *cobra.Command, process roleProcess, decoyThread *namespac
 	}
 	initial := new(*process.deployment)
 	member.Watch(func(state control.State) {
+		server.SetOwnersEpoch(state.GetOwnersEpoch())
 		if err := applyAgentSettings(server, self.Name, initial, state.Deployment); err != nil {
 			member.RejectState(state, err)
 		}

@@ -2,14 +2,27 @@ package visit
 
 import (
 	"context"
+	"errors"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 )
+
+// copyPlan is the result of the round with roundID.
+type copyPlan struct {
+	copies  []blobCopy
+	roundID uint64
+	// awaitingNames lists the owners that get operationConfirmCopies afterwards.
+	awaitingNames []string
+}
 
 // blobCopy is a copy that a blob lacks.
 type blobCopy struct {
 	key                    Key
 	blob                   Blob
 	sourceName, targetName string
+	// pastOwnerNames replaces sourceName if no owner of the round has listed the blob.
+	pastOwnerNames []string
 	// nextFrame is listedBallot.NextFrame if blob is pending, and so lacks its frame numbers.
 	nextFrame uint64
 }
@@ -28,6 +41,8 @@ func (r *repairRound) planCopies(latest map[Key]latestEntry) (copies []blobCopy)
 			pendingCopies = append(pendingCopies, r.planBlobCopies(blobCopy{key: key, blob: blob, nextFrame: entry.NextFrame})...)
 		}
 	}
+	// A search may wait for a failed owner, so it must not delay the others.
+	slices.SortStableFunc(copies, func(a, b blobCopy) int { return len(a.pastOwnerNames) - len(b.pastOwnerNames) })
 	return append(copies, pendingCopies...)
 }
 
@@ -46,6 +61,10 @@ func (r *repairRound) planBlobCopies(planned blobCopy) (copies []blobCopy) {
 		}
 	}
 	sourceName, found := r.findCopy(planned.key, planned.blob)
+	if !found && !planned.isPending() {
+		planned.pastOwnerNames = r.client.listPastOwners(planned.key, ownerNames)
+		found = len(planned.pastOwnerNames) > 0
+	}
 	for _, targetName := range r.client.selectHolders(slices.Concat(holderNames, otherNames), ownerNames) {
 		if found && !slices.Contains(holderNames, targetName) {
 			planned.sourceName, planned.targetName = sourceName, targetName
@@ -69,7 +88,42 @@ func (r *repairRound) findCopy(key Key, blob Blob) (ownerName string, found bool
 	return "", false
 }
 
+// searchPastOwners returns neither a name nor an error if all answer that they have no copy.
+func (c *Client) searchPastOwners(ctx context.Context, planned blobCopy) (sourceName string, failure error) {
+	for _, name := range planned.pastOwnerNames {
+		err := c.readBlob(ctx, name, repairDialTimeout, callRequest{Key: planned.key, Blob: planned.blob, Frames: frameRange{First: 1}}, nil)
+		if err == nil {
+			return name, nil
+		}
+		if !errors.Is(err, errNoCopy) {
+			failure = &holderError{ownerName: name, cause: err}
+		}
+	}
+	return "", failure
+}
+
+// sendConfirmations follows the last copy of plan.
+func (c *Client) sendConfirmations(ctx context.Context, plan *copyPlan) error {
+	var calls errgroup.Group
+	for _, name := range plan.awaitingNames {
+		calls.Go(func() error {
+			owner, err := c.startCall(ctx, name, transferTimeout, callRequest{Operation: operationConfirmCopies, RoundID: plan.roundID})
+			if err != nil {
+				return err
+			}
+			defer owner.close()
+			return owner.receive(new(bool)) // Whatever has changed the round's id is followed by another plan.
+		})
+	}
+	return calls.Wait()
+}
+
 func (c *Client) copyBlob(ctx context.Context, planned blobCopy) (err error) {
+	if planned.sourceName == "" {
+		if planned.sourceName, err = c.searchPastOwners(ctx, planned); planned.sourceName == "" {
+			return err
+		}
+	}
 	if planned.isPending() {
 		if planned.blob, err = c.fetchBlobDescription(ctx, planned); err != nil || planned.blob.LastFrame < planned.nextFrame {
 			return err

@@ -15,6 +15,9 @@ import (
 // copyCount is the number of machines that store a blob.
 const copyCount = 2
 
+// minRestartTime is less than an owner takes to stop, start on another disk and be repaired.
+const minRestartTime = 100 * time.Millisecond
+
 // holderError is the failure of one owner of a blob.
 type holderError struct {
 	ownerName string
@@ -71,11 +74,20 @@ func (w *blobWriter) addFrame(added Entry) error {
 	return w.buffer.addFrame(added)
 }
 
-// flush returns once all holders have synced the frames.
+// flush returns once all holders have had the synced frames at one time. A repair
+// that follows the loss of one therefore finds them on the other.
 func (w *blobWriter) flush() error {
 	if err := w.buffer.flush(); err != nil {
 		return err
 	}
+	startTime := time.Now()
+	if err := w.syncHolders(); err != nil || len(w.calls) == 1 || time.Since(startTime) < minRestartTime {
+		return err
+	}
+	return w.syncHolders()
+}
+
+func (w *blobWriter) syncHolders() error {
 	return w.runOnHolders(func(index int) error {
 		var reply blobReply
 		err := w.calls[index].writeChunks(nil)

@@ -25,10 +25,12 @@ const (
 	operationDescribeBlob operation = "describe_blob"
 	// operationListBallots gets ballotPages.
 	operationListBallots operation = "list_ballots"
-	// operationWatch gets the count of damaged copies, and each change of it.
+	// operationWatch gets an ownerNotice, and each change of it.
 	operationWatch operation = "watch"
-	// operationRepair gets the owner's recovery, and is followed by repairRequests.
+	// operationRepair gets a repairGreeting, and is followed by repairRequests.
 	operationRepair operation = "repair"
+	// operationConfirmCopies reports that the round with RoundID has made its copies. It gets a boolean.
+	operationConfirmCopies operation = "confirm_copies"
 	// operationDismiss gets an empty reply.
 	operationDismiss operation = "dismiss"
 )
@@ -40,6 +42,9 @@ type callRequest struct {
 	Blob      Blob       `json:"blob,omitzero"`
 	Frames    frameRange `json:"frames,omitzero"`
 	Dismissal dismissal  `json:"dismissal,omitzero"`
+	RoundID   uint64     `json:"round_id,omitempty"`
+	// Epoch is the caller's. It is set for operationWatch and operationRepair.
+	Epoch Epoch `json:"epoch,omitzero"`
 }
 
 type blobReply struct {

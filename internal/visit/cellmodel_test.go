@@ -91,16 +91,11 @@ func (v *visitModel) runTransfers(inventories []Owners) {
 	}
 
 	// The group repairs a lost disk without the others.
-	kept := newInventory(v.inventory).rankOwners(NewKey(newBinding(0)))
-	for name := range v.listOwners() {
-		if !slices.ContainsFunc(kept, func(owner candidate) bool { return owner.name == name }) {
-			v.stopOwner(name)
-			v.update(func() { v.removed[name] = true })
-		}
-	}
-	v.startOwner(kept[v.drawInt(len(kept))].name, NewDirectory(returnTTL))
+	keptNames := listVisitOwners(v.inventory)
+	v.destroyOtherOwners(keptNames)
+	v.startOwner(keptNames[v.drawInt(len(keptNames))], NewDirectory(returnTTL))
 	v.waitForRepair()
-	v.stopOwner(kept[v.drawInt(len(kept))].name)
+	v.stopOwner(keptNames[v.drawInt(len(keptNames))])
 	v.expectConnection("last")
 }
 

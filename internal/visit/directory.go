@@ -34,10 +34,14 @@ type Directory struct {
 	usage     usage
 	recovery  recovery
 	startTime time.Time
-	// damageCount counts the damaged copies. Each one closes and replaces damaged.
-	damageCount int
-	damaged     chan struct{}
-	warnings    rate.Sometimes
+	// awaitsCopies is set until a repair has restored the blobs that the owner may have lost.
+	awaitsCopies bool
+	orphans      orphanSet
+	watch        watchState
+	epoch        Epoch
+	// outdatedKeepers has those whose proxies have missed a change of the owners.
+	outdatedKeepers map[*memberConn]struct{}
+	warnings        rate.Sometimes
 }
 
 // entry is one visit.
@@ -56,8 +60,10 @@ type entry struct {
 	memberCounts map[string]int
 	// keeperCount counts the members with request.KeepsVisit.
 	keeperCount int
-	holder      *memberConn
-	waiters     []*memberConn // oldest first
+	// isInterrupted is set once a keeper of blobs has been lost. Those then become orphans at the expiry.
+	isInterrupted bool
+	holder        *memberConn
+	waiters       []*memberConn // oldest first
 	// expiry ends the state while no member keeps it, and then the passwords.
 	expiry *time.Timer
 	// departureTime is the start of expiry, and expiryTime its end unless returnTTL is raised.
@@ -67,25 +73,30 @@ type entry struct {
 // memberConn is the owner's end of a membership.
 type memberConn struct {
 	sessionEpoch
-	proxyName            string
-	joinTime             time.Time
-	directory            *Directory
-	entry                *entry
-	changed              sync.Cond
-	sequence             int
-	intent               intent
-	sentView             []byte // encoded
-	keepsVisit, isClosed bool
+	proxyName                     string
+	joinTime                      time.Time
+	directory                     *Directory
+	entry                         *entry
+	changed                       sync.Cond
+	sequence                      int
+	intent                        intent
+	sentView                      []byte // encoded
+	keepsVisit, hasLeft, isClosed bool
+	// ownersEpoch is the member's, and joinEpoch was the directory's at joinTime.
+	ownersEpoch, joinEpoch Epoch
 }
 
 // NewDirectory returns a directory that keeps a visit for returnTTL after the last
 // member that has called KeepVisit has left.
 func NewDirectory(returnTTL time.Duration) *Directory {
-	return &Directory{
+	d := &Directory{
 		returnTTL: returnTTL, entries: map[Key]*entry{}, disk: &memoryDisk{},
 		usage:    usage{limits: config.DefaultVisitStorage, capacity: memoryCapacity, sourceBytes: map[netip.Addr]int64{}},
-		recovery: recovery{Phase: recoveryBlank}, startTime: time.Now(), damaged: make(chan struct{}), warnings: rate.Sometimes{Interval: 10 * time.Second},
+		recovery: recovery{Phase: recoveryBlank}, startTime: time.Now(), awaitsCopies: true, warnings: rate.Sometimes{Interval: 10 * time.Second},
+		orphans: orphanSet{byName: map[blobName]*orphan{}}, outdatedKeepers: map[*memberConn]struct{}{},
 	}
+	d.startWatchState()
+	return d
 }
 
 // SetReturnTTL applies to the visits that are left from now on. A higher value also
@@ -128,7 +139,7 @@ func (d *Directory) Join(binding protocol.Binding) protocol.Conn {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	e := d.ensureEntryLocked(NewKey(binding))
-	c := &memberConn{sessionEpoch: sessionEpoch{SessionID: binding.SessionID}, proxyName: binding.Proxy, joinTime: time.Now(), directory: d, entry: e}
+	c := &memberConn{sessionEpoch: sessionEpoch{SessionID: binding.SessionID}, proxyName: binding.Proxy, joinTime: time.Now(), joinEpoch: d.epoch, directory: d, entry: e}
 	c.changed.L = &d.mutex
 	if c.SessionID != "" {
 		// With a state, Enter needs a round trip anyway, and a reservation would only block logins after a proxy's crash.
@@ -171,6 +182,7 @@ func (c *memberConn) Read() (protocol.Message, error) {
 			IsAlone:        hasToken && e.record.IsSplit && len(e.memberCounts) == 1,
 			IsUnaccepted:   e.record.hasState() && e.record.Ballot == e.copiedBallot && e.promise.isAbove(e.copiedBallot),
 			RemainingBytes: c.directory.usage.getRemainingBytes(e), Recovery: c.directory.recovery,
+			JoinEpoch: c.joinEpoch, IsUnwatched: c.directory.watch.isUnwatched,
 		}
 		if message, err := encodeMessage(&current); err != nil || !bytes.Equal(message.Data, c.sentView) {
 			c.sentView = message.Data
@@ -213,13 +225,14 @@ func (c *memberConn) applyRequestLocked(next request) {
 			d.removeBlobLocked(e, id)
 		}
 	}
-	c.Epoch = next.Epoch
+	c.Epoch, c.ownersEpoch, c.hasLeft = next.Epoch, next.OwnersEpoch, next.HasLeft
 	if next.ReleaseSequence > c.sequence {
 		e.applyIntent(c, intentNone)
 	}
 	c.sequence = next.Sequence
 	e.applyIntent(c, next.Intent)
 	c.setKeeping(next.KeepsVisit)
+	c.updateOutdatedLocked()
 	d.updateExpiryLocked(e)
 	if e.record.Ballot != previousRecord.Ballot || e.promise != previousPromise {
 		d.store.markChanged(e.key)
@@ -241,6 +254,12 @@ func (c *memberConn) setKeeping(keepsVisit bool) {
 		c.entry.keeperCount--
 	}
 	c.keepsVisit = keepsVisit
+}
+
+func (d *Directory) signalMembersLocked() {
+	for _, e := range d.entries {
+		e.signalMembers()
+	}
 }
 
 func (e *entry) signalMembers() {
@@ -285,7 +304,7 @@ func (c *memberConn) Close() error {
 	if c.isClosed {
 		return nil
 	}
-	c.isClosed = true
+	c.isClosed, e.isInterrupted = true, e.isInterrupted || c.keepsVisit && !c.hasLeft && e.record.hasBlobs()
 	delete(e.members, c)
 	if e.memberCounts[c.SessionID]--; e.memberCounts[c.SessionID] <= 0 {
 		delete(e.memberCounts, c.SessionID)
@@ -297,6 +316,7 @@ func (c *memberConn) Close() error {
 // updateExpiryLocked ignores refused members, or a source that retries would be
 // excluded for good.
 func (d *Directory) updateExpiryLocked(e *entry) {
+	d.updateOrphansLocked(e)
 	d.usage.updateEntry(e)
 	switch {
 	case (e.record.hasState() || len(e.blobs) > 0) && e.keeperCount == 0:
@@ -356,9 +376,14 @@ func (d *Directory) expireEntryLocked(e *entry) {
 		d.store.markChanged(e.key)
 	}
 	hadBlobs := len(e.blobs) > 0
-	for id := range e.blobs {
-		d.removeBlobLocked(e, id)
+	for id, stored := range e.blobs {
+		if e.isInterrupted && stored.isConfirmed {
+			d.orphanBlobLocked(e, id)
+		} else {
+			d.removeBlobLocked(e, id)
+		}
 	}
+	e.isInterrupted = false
 	if !e.record.hasState() && !hadBlobs && len(e.members) == 0 {
 		delete(d.entries, e.key)
 		return

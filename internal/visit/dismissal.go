@@ -21,7 +21,7 @@ type dismissal struct {
 // DismissProxy frees the tokens of a lost proxy. Owners keep those for its successors, so it must follow their takeovers.
 func (c *Client) DismissProxy(ctx context.Context, proxyName string, lossTime time.Time) {
 	var names []string
-	for _, listed := range *c.inventories.Load() {
+	for _, listed := range c.listInventories() {
 		names = slices.Concat(names, listed.Agents, listed.ListWitnesses())
 	}
 	slices.Sort(names)

@@ -71,6 +71,7 @@ func (d *Directory) acceptCall() protocol.Conn {
 		if accepted.receive(&request) != nil {
 			return
 		}
+		d.SetEpoch(request.Epoch)
 		var err error
 		switch request.Operation {
 		case operationWriteBlob:
@@ -82,11 +83,13 @@ func (d *Directory) acceptCall() protocol.Conn {
 		case operationListBallots:
 			err = d.sendBallots(accepted)
 		case operationWatch:
-			err = d.sendDamageCounts(accepted, callee.closed)
+			err = d.sendNotices(accepted, request.Epoch, callee.closed)
 		case operationDismiss:
 			err = d.dismissMembers(accepted, request.Dismissal)
 		case operationRepair:
-			err = d.serveRepair(accepted)
+			err = d.serveRepair(accepted, request.Epoch)
+		case operationConfirmCopies:
+			err = accepted.send(d.confirmCopies(request.RoundID))
 		}
 		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
 			d.warnings.Do(func() { slog.Error("a call about a visit has failed", "operation", request.Operation, "error", err) })
@@ -101,6 +104,7 @@ func (d *Directory) receiveBlob(caller *call, request callRequest) error {
 	isAuthor := request.Blob.Size == 0 // A repair knows the size.
 	var stored *storedBlob
 	d.updateEntry(name.key, func(e *entry) {
+		d.adoptOrphanLocked(e, name.id)
 		if stored = e.blobs[name.id]; stored == nil {
 			stored = &storedBlob{}
 			e.addBlob(name.id, stored)
@@ -164,6 +168,7 @@ func (d *Directory) sendBlob(caller *call, request callRequest) error {
 	name := blobName{key: request.Key, id: request.Blob.ID}
 	var reply blobReply
 	d.updateEntry(name.key, func(e *entry) {
+		d.adoptOrphanLocked(e, name.id)
 		if stored := e.blobs[name.id]; stored != nil {
 			reply.Size = stored.size
 		}
@@ -181,29 +186,11 @@ func (d *Directory) sendBlob(caller *call, request callRequest) error {
 		d.updateEntry(name.key, func(e *entry) {
 			if e.blobs[name.id] != nil {
 				d.removeBlobLocked(e, name.id)
-				d.damageCount++
-				close(d.damaged)
-				d.damaged = make(chan struct{})
+				d.requestRepairLocked()
 			}
 		})
 	}
 	return err
-}
-
-func (d *Directory) sendDamageCounts(caller *call, closed <-chan struct{}) error {
-	for {
-		d.mutex.Lock()
-		count, damaged := d.damageCount, d.damaged
-		d.mutex.Unlock()
-		if err := caller.send(count); err != nil {
-			return err
-		}
-		select {
-		case <-damaged:
-		case <-closed:
-			return nil
-		}
-	}
 }
 
 // updateEntry creates the entry of key if necessary.
@@ -222,10 +209,14 @@ func (e *entry) addBlob(id uint64, stored *storedBlob) {
 	e.blobs[id] = stored
 }
 
-// removeBlobLocked leaves the removal of the file, which may take long, to a goroutine.
 func (d *Directory) removeBlobLocked(e *entry, id uint64) {
 	delete(e.blobs, id)
 	d.usage.updateEntry(e)
-	disk, name := d.disk, blobName{key: e.key, id: id}
+	d.removeFile(blobName{key: e.key, id: id})
+}
+
+// removeFile leaves the removal, which may take long, to a goroutine.
+func (d *Directory) removeFile(name blobName) {
+	disk := d.disk
 	go func() { _ = disk.removeFile(name) }() // The next start finds a file that remains.
 }

@@ -25,15 +25,16 @@ type Member struct {
 	cancel context.CancelFunc
 
 	// mutex also guards the ownerLinks.
-	mutex    sync.Mutex
-	changed  sync.Cond
-	session  sessionEpoch
-	owners   []*ownerLink // in rendezvous order
-	groups   []ownerGroup
-	intent   intent
-	record   Record
-	proposal proposal
-	status   Status
+	mutex       sync.Mutex
+	changed     sync.Cond
+	session     sessionEpoch
+	owners      []*ownerLink // in rendezvous order
+	groups      []ownerGroup
+	ownersEpoch Epoch
+	intent      intent
+	record      Record
+	proposal    proposal
+	status      Status
 	// committed is the latest state that a majority of the owners is known to have accepted.
 	committed State
 	appends   appendQueue

@@ -142,3 +142,22 @@ func addBlobCopyLocked(d *Directory, name blobName, data []byte) {
 	e.addBlob(name.id, &storedBlob{size: int64(len(data)), isConfirmed: true})
 	d.updateExpiryLocked(e)
 }
+
+// freezeDisk returns an argument for loadSyncedState that has d's present files, and its saved entries.
+func freezeDisk(d *Directory) *Directory {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	frozen := &modelDisk{}
+	frozen.log = modelLogFile{modelFile{&memoryFile{}, frozen}}
+	for key := range d.entries {
+		_, _ = frozen.log.Write(encodeEntries(d.buildStoredEntryLocked(key))) // Memory does not fail.
+	}
+	frozen.log.markSynced(frozen.log.getSize())
+	for name, file := range getBlobFiles(d).Range {
+		data := modelFile{file.(*memoryFile), d.disk.(*modelDisk)}.readSynced()
+		copied := &memoryFile{data: data}
+		frozen.files.Store(name, copied)
+		frozen.syncedSizes.Store(copied, len(data))
+	}
+	return &Directory{disk: frozen, returnTTL: d.returnTTL}
+}

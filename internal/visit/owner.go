@@ -122,6 +122,9 @@ func (o *ownerLink) setView(next view) {
 			o.refreshView() // Either view may be the older one.
 		}
 	}
+	if next.IsUnwatched {
+		m.client.volunteerForRepairs()
+	}
 	if !m.needsAllOwners && (!next.Recovery.isComplete() || next.RemainingBytes == 0 || next.Record.hasBlobs()) {
 		m.needsAllOwners = true
 		m.joinOwnersLocked()
@@ -139,8 +142,10 @@ func (o *ownerLink) buildRequest() request {
 	m := o.member
 	next := request{
 		Sequence: o.sequence, ReleaseSequence: o.releaseSequence, Intent: o.intent, Epoch: m.session.Epoch,
-		KeepsVisit: m.keepsVisit && (m.record.hasState() || m.appends.isRunning), Promise: m.proposal.ballot, Record: m.record, Guess: o.guess, FreedBlobs: o.freedBlobs,
+		Promise: m.proposal.ballot, Record: m.record, Guess: o.guess, FreedBlobs: o.freedBlobs, OwnersEpoch: m.ownersEpoch,
 	}
+	next.KeepsVisit = m.keepsVisit && (m.record.hasState() || m.appends.isRunning)
+	next.HasLeft = next.KeepsVisit && m.hasLeft && m.record.hasBlobs()
 	hasOlderState := o.view != nil && o.view.Record.hasState()
 	if !m.keepsVisit && !hasOlderState && m.proposal.phase != phaseAccepting {
 		next.Record = m.record.withoutState()
@@ -157,6 +162,7 @@ func (o *ownerLink) hasUnsentChange() bool {
 	m, next, sent := o.member, o.buildRequest(), &o.sentRequest
 	carriesRecord := m.hasLeft || m.record.Ballot == m.proposal.ballot
 	return next.Sequence != sent.Sequence || next.KeepsVisit != sent.KeepsVisit || next.Promise != sent.Promise || len(o.freedBlobs) > 0 ||
+		next.HasLeft != sent.HasLeft || next.KeepsVisit && next.OwnersEpoch.ChangeID != sent.OwnersEpoch.ChangeID ||
 		carriesRecord && next.Record.Ballot.isAbove(sent.Record.Ballot) || !slices.Equal(next.Record.Attempts, sent.Record.Attempts)
 }
 

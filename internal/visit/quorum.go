@@ -13,8 +13,9 @@ type ownerGroup struct {
 
 // setInventoriesLocked joins the owners of the client's current inventories.
 func (m *Member) setInventoriesLocked() {
-	m.groups = m.groups[:0]
-	for _, agents := range *m.client.inventories.Load() {
+	inventories := *m.client.inventories.Load()
+	m.groups, m.ownersEpoch = m.groups[:0], inventories[len(inventories)-1].epoch
+	for _, agents := range inventories {
 		if agents.isExpired() {
 			continue
 		}
@@ -71,7 +72,7 @@ func (m *Member) hasQuorumLocked(isCounted func(*ownerLink) bool) bool {
 				continue
 			}
 			owner := m.owners[index]
-			hasAnswered := owner.view != nil && owner.view.Sequence >= owner.refreshSequence
+			hasAnswered := owner.view != nil && owner.view.Sequence >= owner.refreshSequence && !owner.isOutdated()
 			if hasAnswered {
 				answerCount++
 				if owner.view.Recovery.Phase == recoveryBlank {

@@ -49,7 +49,7 @@ func (d *Directory) RegisterMetrics(registry *monitor.Monitor, isOwner func() bo
 		defer d.mutex.Unlock()
 		return float64(d.usage.getNodeLimit())
 	})
-	registry.AddFlag("visit_owner_recovering", "1 until the node has caught up from the other owners of its visits.", func() bool { return isOwner() && d.IsRecovering() })
+	registry.AddFlag("visit_owner_recovering", "1 until the node has caught up from the other owners of its visits, and their files have two copies.", func() bool { return isOwner() && d.IsRecovering() })
 }
 
 // updateEntry follows each change of e's record or blobs.

@@ -138,7 +138,7 @@ func (m *Member) readLogPart(ctx context.Context, log deltaLog, unread *frameRan
 	ownerNames := m.rankHoldersLocked(m.groups)
 	m.mutex.Unlock()
 	failure := errNoCopy
-	for _, name := range ownerNames {
+	for _, name := range append(ownerNames, m.client.listPastOwners(NewKey(m.binding), ownerNames)...) {
 		selected := frameRange{First: unread.First, Last: min(unread.Last, segments[index].LastFrame), Payloads: unread.Payloads}
 		err := m.client.readBlob(ctx, name, timeout, callRequest{Key: NewKey(m.binding), Blob: segments[index], Frames: selected}, handle)
 		if err == nil || errors.Is(err, errStopped) {

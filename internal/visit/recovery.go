@@ -45,6 +45,11 @@ func (r recovery) canVote(group ownerGroup) bool {
 	return r.Phase <= recoveryIntact && unheardCount <= max(group.quorumSize-2, 0)
 }
 
+type repairGreeting struct {
+	recovery
+	AwaitsCopies bool `json:"awaits_copies,omitempty"`
+}
+
 // repairRequest is one step of operationRepair, which has one of these fields.
 type repairRequest struct {
 	// RoundID replaces that of the recovery which the owner has sent, and asks for ballotPages.
@@ -68,11 +73,27 @@ type repairedEntry struct {
 	TTL time.Duration `json:"ttl,omitempty"`
 }
 
-// IsRecovering reports whether the owner may lack records that it had before its start.
+// IsRecovering reports whether the owner may lack records that it had before its start, or a blob a copy that it had.
 func (d *Directory) IsRecovering() bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return !d.recovery.isComplete()
+	return !d.recovery.isComplete() || d.awaitsCopies
+}
+
+func (d *Directory) hasAllRecords() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.recovery.isComplete()
+}
+
+// confirmCopies ignores a round of an earlier process, and one that has not reached all owners.
+func (d *Directory) confirmCopies(roundID uint64) (isAccepted bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if isAccepted = roundID == d.recovery.RoundID && d.recovery.isComplete(); isAccepted {
+		d.awaitsCopies = false
+	}
+	return isAccepted
 }
 
 // endExpiredRecoveryLocked runs before each view. Once return_ttl has passed since the start, a visit that
@@ -86,15 +107,17 @@ func (d *Directory) endExpiredRecoveryLocked() {
 func (d *Directory) setRecoveryLocked(next recovery) {
 	d.recovery = next
 	d.store.markChanged(Key{})
-	for _, e := range d.entries {
-		e.signalMembers()
-	}
+	d.signalMembersLocked()
 }
 
-func (d *Directory) serveRepair(caller *call) error {
+// serveRepair refuses a caller that may not know all owners from which this one must catch up.
+func (d *Directory) serveRepair(caller *call, epoch Epoch) error {
+	if d.isOutdated(epoch) {
+		return nil
+	}
 	d.mutex.Lock()
 	d.endExpiredRecoveryLocked()
-	initial := d.recovery
+	initial := repairGreeting{recovery: d.recovery, AwaitsCopies: d.awaitsCopies}
 	d.mutex.Unlock()
 	err := caller.send(initial)
 	for err == nil {

@@ -20,6 +20,7 @@ const (
 // repairRound gives each owner that it reaches the latest record and promise of each of its visits.
 type repairRound struct {
 	client      *Client
+	epoch       Epoch
 	inventories []*inventory
 	owners      map[string]*repairedOwner
 }
@@ -27,7 +28,7 @@ type repairRound struct {
 // repairedOwner has a nil call once it has failed.
 type repairedOwner struct {
 	call     *call
-	recovery recovery
+	recovery repairGreeting
 	listed   map[Key]listedBallot
 }
 
@@ -53,9 +54,9 @@ func (c *Client) listInventories() []*inventory {
 	})
 }
 
-// repairRecords returns the blobs that lack a copy. isComplete is false if an owner has failed after its first answer.
-func (c *Client) repairRecords(ctx context.Context, inventories []*inventory) (copies []blobCopy, isComplete bool) {
-	r := &repairRound{client: c, inventories: inventories, owners: map[string]*repairedOwner{}}
+// repairRecords returns the work that is left. isComplete is false if an owner has failed after its first answer.
+func (c *Client) repairRecords(ctx context.Context, inventories []*inventory) (plan copyPlan, isComplete bool) {
+	r := &repairRound{client: c, epoch: inventories[len(inventories)-1].epoch, inventories: inventories, owners: map[string]*repairedOwner{}}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for _, name := range c.listOwnerNames(inventories) {
@@ -65,7 +66,7 @@ func (c *Client) repairRecords(ctx context.Context, inventories []*inventory) (c
 	startedCount := len(r.owners) - len(r.listFailedOwners())
 	roundID, isNewDeployment := r.chooseRoundID()
 	if isNewDeployment && 2*startedCount <= len(r.owners) {
-		return nil, true // The next owner that connects starts another round.
+		return plan, true // The next owner that connects starts another round.
 	}
 	r.runOnOwners(func(owner *repairedOwner) (err error) {
 		if err = owner.call.send(repairRequest{RoundID: &roundID}); err == nil {
@@ -85,14 +86,20 @@ func (c *Client) repairRecords(ctx context.Context, inventories []*inventory) (c
 		}
 		return owner.call.receive(new(repairResult))
 	})
-	return r.planCopies(latest), startedCount == len(r.owners)-len(r.listFailedOwners())
+	plan = copyPlan{copies: r.planCopies(latest), roundID: roundID}
+	for name, owner := range r.owners {
+		if owner.call != nil && owner.recovery.AwaitsCopies {
+			plan.awaitingNames = append(plan.awaitingNames, name)
+		}
+	}
+	return plan, startedCount == len(r.owners)-len(r.listFailedOwners())
 }
 
 func (r *repairRound) startCalls(ctx context.Context) {
 	var calls sync.WaitGroup
 	for name, owner := range r.owners {
 		calls.Go(func() {
-			started, err := r.client.startCall(ctx, name, repairDialTimeout, callRequest{Operation: operationRepair})
+			started, err := r.client.startCall(ctx, name, repairDialTimeout, callRequest{Operation: operationRepair, Epoch: r.epoch})
 			if err == nil && started.receive(&owner.recovery) == nil {
 				owner.call, started.timeout = started, transferTimeout
 			}

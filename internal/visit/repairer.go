@@ -3,7 +3,6 @@ package visit
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,19 +37,20 @@ type repairer struct {
 	client  *Client
 	workers sync.WaitGroup
 	due     signal
-	// watchers has the function that ends the watch of each owner.
-	watchers map[string]context.CancelFunc
-	// expiryTimer fires when the expiry of a former inventory may change the duty.
+	// mutex guards watchers, which has the owner's name as its key.
+	mutex    sync.Mutex
+	watchers map[string]*ownerWatcher
+	// expiryTimer fires at repairDuty.endTime.
 	expiryTimer <-chan time.Time
 	// plan has the copies that copyBlobs has not taken yet.
-	plan    atomic.Pointer[[]blobCopy]
+	plan    atomic.Pointer[copyPlan]
 	planned signal
 }
 
 // RunRepairs restores the records and blobs of owners until ctx ends. An owner that has started counts toward
 // a majority only after that. getProxyIndex returns the proxy's index in an order in which the cells take turns.
 func (c *Client) RunRepairs(ctx context.Context, getProxyIndex func() int) {
-	r := &repairer{client: c, due: c.repairDue, watchers: map[string]context.CancelFunc{}, planned: make(signal, 1)}
+	r := &repairer{client: c, due: c.repairDue, watchers: map[string]*ownerWatcher{}, planned: make(signal, 1)}
 	defer r.workers.Wait()
 	r.workers.Go(func() { r.copyBlobs(ctx) })
 	retry := backoff.Backoff{Minimum: 100 * time.Millisecond, Maximum: time.Minute}
@@ -76,8 +76,8 @@ func (c *Client) RunRepairs(ctx context.Context, getProxyIndex func() int) {
 		if duty, found = r.updateDuty(ctx, getProxyIndex()); !found {
 			continue
 		}
-		copies, isComplete := c.repairRecords(ctx, duty.inventories)
-		r.plan.Store(&copies)
+		plan, isComplete := c.repairRecords(ctx, duty.inventories)
+		r.plan.Store(&plan)
 		r.planned.notify()
 		if retryTimer = nil; !isComplete {
 			retryTimer = time.After(retry.RecordFailure())
@@ -91,46 +91,10 @@ func (r *repairer) updateDuty(ctx context.Context, proxyIndex int) (duty repairD
 	duty, found = r.client.findRepairDuty(proxyIndex)
 	r.client.isRepairer.Store(found)
 	r.setWatchers(ctx, r.client.listOwnerNames(duty.inventories))
-	r.expiryTimer = nil
-	if inventories := r.client.listInventories(); len(inventories) > 1 && len(inventories[len(inventories)-1].Groups) > 1 {
-		first := slices.MinFunc(inventories[:len(inventories)-1], func(a, b *inventory) int { return a.expiryTime.Compare(b.expiryTime) })
-		r.expiryTimer = time.After(time.Until(first.expiryTime) + time.Millisecond)
+	if r.expiryTimer = nil; !duty.endTime.IsZero() {
+		r.expiryTimer = time.After(time.Until(duty.endTime) + time.Millisecond)
 	}
 	return duty, found
-}
-
-func (r *repairer) setWatchers(ctx context.Context, ownerNames []string) {
-	for name, cancel := range r.watchers {
-		if !slices.Contains(ownerNames, name) {
-			cancel()
-			delete(r.watchers, name)
-		}
-	}
-	for _, name := range ownerNames {
-		if r.watchers[name] == nil {
-			ctx, cancel := context.WithCancel(ctx)
-			r.watchers[name] = cancel
-			r.workers.Go(func() { r.watchOwner(ctx, name) })
-		}
-	}
-}
-
-func (r *repairer) watchOwner(ctx context.Context, ownerName string) {
-	absence := time.AfterFunc(absenceTimeout, r.due.notify)
-	defer absence.Stop()
-	for retry := (backoff.Backoff{Minimum: 50 * time.Millisecond, Maximum: 250 * time.Millisecond}); ; {
-		if watch, err := r.client.startCall(ctx, ownerName, repairDialTimeout, callRequest{Operation: operationWatch}); err == nil {
-			for watch.timeout = 0; watch.receive(new(int)) == nil; r.due.notify() {
-				absence.Stop()
-				retry.RecordSuccess()
-			}
-			watch.close()
-			absence.Reset(absenceTimeout)
-		}
-		if !sleep.For(ctx, retry.RecordFailure()) {
-			return
-		}
-	}
 }
 
 // copyBlobs drops the rest of a plan once there is a later one.
@@ -147,12 +111,16 @@ func (r *repairer) copyBlobs(ctx context.Context) {
 		var copies errgroup.Group
 		copies.SetLimit(concurrentCopyCount)
 		plan := r.plan.Load()
-		for _, planned := range *plan {
+		for _, planned := range plan.copies {
 			if r.plan.Load() == plan {
 				copies.Go(func() error { return r.client.copyBlob(ctx, planned) })
 			}
 		}
-		if err := copies.Wait(); err == nil {
+		err := copies.Wait()
+		if err == nil && r.plan.Load() == plan {
+			err = r.client.sendConfirmations(ctx, plan)
+		}
+		if err == nil {
 			retry.RecordSuccess()
 		} else if ctx.Err() == nil {
 			slog.Warn("a blob of a visit was not copied", "error", err)

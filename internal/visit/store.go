@@ -56,6 +56,8 @@ type storedEntry struct {
 	ExpiryTime time.Time `json:"expiry_time"`
 	// DepartureTime is the time from which a raised return_ttl counts. Earlier builds omit it.
 	DepartureTime time.Time `json:"departure_time,omitzero"`
+	// IsInterrupted is the value of entry.isInterrupted after a restart.
+	IsInterrupted bool `json:"interrupted,omitempty"`
 }
 
 // OpenStore loads the visits that are saved in nodeDirectory, and saves all changes
@@ -186,6 +188,7 @@ func (d *Directory) loadEntryLocked(stored storedEntry) {
 		d.stopExpiryLocked(e)
 	}
 	e.promise = getHigherBallot(e.promise, getHigherBallot(stored.Promise, stored.Record.Ballot))
+	e.isInterrupted = e.isInterrupted || stored.IsInterrupted
 	d.store.markChanged(e.key)
 	d.usage.updateEntry(e)
 	if e.expiry != nil {
@@ -206,6 +209,7 @@ func (d *Directory) logRecordLocked(e *entry) {
 		return
 	}
 	stored := storedEntry{Key: e.key, Record: e.record, Promise: e.promise, ExpiryTime: time.Now().Add(d.returnTTL), DepartureTime: time.Now()}
+	stored.IsInterrupted = e.isInterruptedByRestart()
 	d.logEntriesLocked(stored)
 	e.loggedBallot, e.loggedPromise = getHigherBallot(e.loggedBallot, stored.Record.Ballot), getHigherBallot(e.loggedPromise, stored.Promise)
 }
@@ -245,7 +249,7 @@ func (d *Directory) saveChanges(ctx context.Context) {
 			isRunning = false
 		}
 		d.updateCapacity()
-		isComplete := !d.IsRecovering() // The changes then include what a repair has brought.
+		isComplete := d.hasAllRecords() // The changes then include what a repair has brought.
 		savedLog, changes := d.store.log.rotate(), d.takeChanges()
 		if len(changes) == 0 {
 			continue
@@ -265,10 +269,14 @@ func (d *Directory) saveChanges(ctx context.Context) {
 }
 
 func (d *Directory) updateCapacity() {
-	capacity := d.disk.measureCapacity(d.CountStoredBytes())
+	d.mutex.Lock()
+	usedBytes := d.usage.totalBytes + d.orphans.totalBytes
+	d.mutex.Unlock()
+	capacity := d.disk.measureCapacity(usedBytes)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.usage.capacity = capacity
+	d.trimOrphansLocked(d.isOverLimitLocked)
 }
 
 func (d *Directory) markKeptVisits() {
@@ -294,8 +302,10 @@ func (d *Directory) takeChanges() (changes []storedEntry) {
 // buildStoredEntryLocked returns an entry without a promise for a visit that has ended.
 func (d *Directory) buildStoredEntryLocked(key Key) storedEntry {
 	stored := storedEntry{Key: key}
-	switch e := d.entries[key]; {
+	e := d.entries[key]
+	switch {
 	case e == nil:
+		return stored
 	case e.expiry != nil:
 		stored.Record, stored.Promise, stored.ExpiryTime = e.record, e.promise, d.getExpiryTimeLocked(e)
 		stored.DepartureTime = e.departureTime
@@ -303,6 +313,7 @@ func (d *Directory) buildStoredEntryLocked(key Key) storedEntry {
 		stored.Record, stored.Promise, stored.ExpiryTime = e.record, e.promise, time.Now().Add(renewalInterval+d.returnTTL)
 		stored.DepartureTime = time.Now().Add(renewalInterval)
 	}
+	stored.IsInterrupted = e.isInterruptedByRestart()
 	return stored
 }
 

@@ -206,8 +206,11 @@ type request struct {
 	ReleaseSequence int
 	Intent          intent
 	Epoch           uint32
+	OwnersEpoch     Epoch
 	// KeepsVisit suspends the expiry of the visit.
 	KeepsVisit bool
+	// HasLeft tells the end of a keeper of blobs from a failure of its link.
+	HasLeft bool
 	// Promise asks the owner to accept no lower ballot.
 	Promise ballot
 	Record  Record
@@ -235,6 +238,10 @@ type view struct {
 	// RemainingBytes is the size of the further deltas that the owner has space for.
 	RemainingBytes int64
 	Recovery       recovery
+	// JoinEpoch was the owner's when the member joined.
+	JoinEpoch Epoch
+	// IsUnwatched asks the member's proxy for repairs.
+	IsUnwatched bool
 }
 
 // encodeMessage has no schema, since all nodes of a link version have the same types.

@@ -2,6 +2,7 @@ package config
 
 import (
 	"slices"
+	"time"
 
 	"decoysplice/internal/cluster/pki"
 )
@@ -9,6 +10,9 @@ import (
 // VisitAgentCount is the number of agents among the owners of a visit. It makes a
 // visit survive the loss, the pause or the isolation of one.
 const VisitAgentCount = 3
+
+// VisitOutageLimit is how long the files of a connected visit outlast an outage of their owners.
+const VisitOutageLimit = 24 * time.Hour
 
 // VisitOwners names the nodes that own the records of visits.
 type VisitOwners struct {
@@ -21,6 +25,18 @@ type VisitOwners struct {
 	Groups []VisitOwners `json:"groups,omitempty"`
 	// Cells is set with Groups.
 	Cells []CellShare `json:"cells,omitempty"`
+}
+
+// OwnersEpoch identifies the latest change of VisitOwners in one version of the settings.
+type OwnersEpoch struct {
+	SettingsVersion int64 `json:"settings_version,omitempty"`
+	// ChangeID is 0 before the first change.
+	ChangeID int64 `json:"change_id,omitempty"`
+}
+
+// Precedes reports whether other has a change that e lacks.
+func (e OwnersEpoch) Precedes(other OwnersEpoch) bool {
+	return e.SettingsVersion < other.SettingsVersion && e.ChangeID != other.ChangeID
 }
 
 // ListGroups returns the sets of nodes that share visits.
@@ -39,6 +55,11 @@ func (o VisitOwners) ListUsedGroups() (used []VisitOwners) {
 		}
 	}
 	return used
+}
+
+// GetFaultLimit returns how many nodes of a group can fail while each visit keeps a majority.
+func (o VisitOwners) GetFaultLimit() int {
+	return (min(len(o.Agents), VisitAgentCount) + len(o.ListWitnesses()) - 1) / 2
 }
 
 // ListNames returns the agents and witnesses of all groups.

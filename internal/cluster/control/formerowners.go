@@ -23,12 +23,25 @@ type FormerOwners struct {
 	HighestReturnTTL time.Duration `json:"highest_return_ttl,omitempty"`
 }
 
-func (f FormerOwners) isExpired(now time.Time) bool { return now.After(f.ExpiryTime.Add(f.Extension)) }
+// IsExpired reports whether the owners have at most files of visits left.
+func (f FormerOwners) IsExpired(now time.Time) bool { return now.After(f.ExpiryTime.Add(f.Extension)) }
+
+// GetChangeID identifies the change that has replaced the owners.
+func (f FormerOwners) GetChangeID() int64 { return f.ExpiryTime.UnixNano() }
+
+// GetOwnersEpoch returns the epoch of a node that has applied s.
+func (s Settings) GetOwnersEpoch() config.OwnersEpoch {
+	epoch := config.OwnersEpoch{SettingsVersion: s.Version}
+	if len(s.FormerOwners) > 0 {
+		epoch.ChangeID = s.FormerOwners[len(s.FormerOwners)-1].GetChangeID()
+	}
+	return epoch
+}
 
 // ListFormerOwners returns the owners that may still have visits at now.
 func (s Settings) ListFormerOwners(now time.Time) (listed []FormerOwners) {
 	for _, former := range s.FormerOwners {
-		if !former.isExpired(now) {
+		if !former.IsExpired(now) {
 			listed = append(listed, former)
 		}
 	}
@@ -62,9 +75,11 @@ func (s Settings) validateOwnerChange(previous, next *config.Deployment, unusedN
 }
 
 func (s Settings) extendFormerOwners(previous, next *config.Deployment, now time.Time) []FormerOwners {
-	extended := slices.DeleteFunc(slices.Clone(s.FormerOwners), func(former FormerOwners) bool { return former.isExpired(now) })
+	extended := slices.DeleteFunc(slices.Clone(s.FormerOwners), func(former FormerOwners) bool {
+		return former.IsExpired(now.Add(-config.VisitOutageLimit)) && former.GetChangeID() != s.GetOwnersEpoch().ChangeID
+	})
 	for index, former := range extended {
-		if next.ReturnTTL != previous.ReturnTTL && !former.isExpired(now.Add(formerOwnersMargin)) {
+		if next.ReturnTTL != previous.ReturnTTL && !former.IsExpired(now.Add(formerOwnersMargin)) {
 			coveredTTL := max(former.HighestReturnTTL, previous.ReturnTTL)
 			extended[index].Extension += max(next.ReturnTTL-coveredTTL, 0)
 			extended[index].HighestReturnTTL = max(coveredTTL, next.ReturnTTL)

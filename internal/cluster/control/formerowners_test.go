@@ -76,3 +76,21 @@ func TestRestoredReturnTTLDoesNotExtendFormerOwners(t *testing.T) {
 		t.Errorf("Extension is %s, expected %s", actual, expected)
 	}
 }
+
+func TestOwnersEpochChangesOnlyWithTheOwners(t *testing.T) {
+	previous, err := config.Parse(config.FileName, config.ExampleFile)
+	testenv.RequireNoError(t, err)
+	previous.Rules = ""
+	initial, err := ReadSettings(previous)
+	testenv.RequireNoError(t, err)
+	inventory, now := bytes.ReplaceAll(config.ExampleFile, []byte("agent-1"), []byte("agent-9")), time.Now()
+	changed, err := Change{Inventory: inventory}.BuildSettings(initial, previous, now)
+	testenv.RequireNoError(t, err)
+	next, err := config.Parse(config.FileName, inventory)
+	testenv.RequireNoError(t, err)
+	later, err := Change{}.BuildSettings(changed, next, now.Add(2*config.VisitOutageLimit))
+	testenv.RequireNoError(t, err)
+	if first, second, third := initial.GetOwnersEpoch(), changed.GetOwnersEpoch(), later.GetOwnersEpoch(); !first.Precedes(second) || !first.Precedes(third) || second.Precedes(third) {
+		t.Errorf("the epochs are %v, %v and %v, expected that only the first precedes another", first, second, third)
+	}
+}

@@ -38,6 +38,7 @@ func Start(ctx context.Context, mux *http.ServeMux, node config.Node, member *co
 	directory := visit.NewDirectory(member.GetState().Deployment.ReturnTTL)
 	member.Watch(func(state control.State) {
 		directory.SetReturnTTL(state.Deployment.ReturnTTL)
+		directory.SetEpoch(state.GetOwnersEpoch())
 		directory.SetLimits(state.Deployment.VisitStorage)
 	})
 	directory.RegisterMetrics(metrics, func() bool { return member.GetState().Deployment.IsWitness(node.Name) })

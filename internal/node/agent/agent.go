@@ -85,6 +85,9 @@ func New(options Options) (*Agent, error) {
 // SetVisitStorage bounds the logs and archives that the agent stores as an owner of visits.
 func (a *Agent) SetVisitStorage(limits config.VisitStorage) { a.visits.SetLimits(limits) }
 
+// SetOwnersEpoch makes the agent refuse the proxies that have missed a change of the owners of visits.
+func (a *Agent) SetOwnersEpoch(epoch config.OwnersEpoch) { a.visits.SetEpoch(epoch) }
+
 // Serve answers the proxies that authenticate with settings, until ctx ends.
 func (a *Agent) Serve(ctx context.Context, remote net.Listener, local *net.UnixListener, settings *tls.Config) {
 	if a.options.Directory != "" {

@@ -123,6 +123,7 @@ func (c *controller) followReturnTTL(ctx context.Context, current *store) {
 	for ctx.Err() == nil {
 		latest := current.getSnapshot()
 		c.visits.SetReturnTTL(latest.deployment.ReturnTTL)
+		c.visits.SetEpoch(latest.settings.GetOwnersEpoch())
 		c.visits.SetLimits(latest.deployment.VisitStorage)
 		select {
 		case <-latest.updated:

@@ -85,10 +85,10 @@ func (s *server) dialVisitOwner(ctx context.Context, ownerName string, binding p
 
 func (s *server) setVisitOwners(state control.State) {
 	var former []visit.FormerOwners
-	for _, listed := range state.ListFormerOwners(time.Now()) {
-		former = append(former, visit.FormerOwners{Owners: listed.VisitOwners, ChangeID: listed.ExpiryTime.UnixNano()})
+	for _, listed := range state.FormerOwners {
+		former = append(former, visit.FormerOwners{Owners: listed.VisitOwners, ChangeID: listed.GetChangeID(), HasExpired: listed.IsExpired(time.Now())})
 	}
-	s.visits.SetOwners(state.Deployment.ListVisitOwners(), state.Deployment.ReturnTTL, former...)
+	s.visits.SetOwnersAt(state.GetOwnersEpoch(), state.Deployment.ListVisitOwners(), state.Deployment.ReturnTTL, former...)
 }
 
 // getVisitTimeout bounds the wait for a silent agent, and for another connection's handoff.
