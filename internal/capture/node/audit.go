@@ -98,7 +98,7 @@ func (n *Node) saveManifest() error {
 		return nil
 	}
 	snapshot := store.Manifest{Expected: a.manifest.ListExpected(), Releases: a.manifest.Releases.Clone(), Lost: a.manifest.Lost.Clone()}
-	snapshot.AcceptanceTime, a.isSaved = a.manifest.AcceptanceTime, true
+	snapshot.AcceptanceTime, snapshot.Receipts, a.isSaved = a.manifest.AcceptanceTime, a.manifest.Receipts, true
 	a.mutex.Unlock()
 	err := n.store.SaveManifest(snapshot)
 	if err != nil {
@@ -129,7 +129,7 @@ func (n *Node) runAudits(ctx context.Context) {
 		case <-retry:
 		}
 		retry = nil
-		if !n.auditBatches() || n.auditor.countLost() > 0 {
+		if !n.auditBatches(ctx) || n.auditor.countLost() > 0 {
 			retry = time.After(n.options.RepairInterval)
 		}
 	}
@@ -137,7 +137,8 @@ func (n *Node) runAudits(ctx context.Context) {
 
 // auditBatches returns after an audit that started after the call. That has no result if
 // a batch is missing while a node cannot list all that it holds.
-func (n *Node) auditBatches() (isComplete bool) {
+func (n *Node) auditBatches(ctx context.Context) (isComplete bool) {
+	n.fetchReceipts(ctx)
 	a := &n.auditor
 	startedCount := a.startedCount.Load()
 	a.auditMutex.Lock()

@@ -20,7 +20,7 @@ import (
 // readers no longer count as missing.
 func (n *Node) trackCatchUp(ctx context.Context) {
 	for running := true; running; running = sleep.For(ctx, n.options.RepairInterval) {
-		if lossCount := n.countLosses(); !n.getStatus().CaughtUp && n.hasAdoptedArchive() && n.awaitCleanPasses(ctx) && n.auditBatches() {
+		if lossCount := n.countLosses(); !n.getStatus().CaughtUp && n.hasAdoptedArchive() && n.awaitCleanPasses(ctx) && n.auditBatches(ctx) {
 			n.caughtUpLossCount.Store(&lossCount)
 			slog.Info("caught up with the other capture nodes")
 		}

@@ -56,6 +56,7 @@ type Node struct {
 	arbiter              *arbiter.Server
 	// ring has the nodes of the cell, which share its batches. allNodes share the archive.
 	ring, allNodes atomic.Pointer[replica.Ring]
+	receiptKeepers atomic.Pointer[[]*receiptKeeper]
 	// storage is nil before SetStorage, and adopted before the first adoption.
 	storage             atomic.Pointer[storageSettings]
 	adopted             atomic.Pointer[assignment]
@@ -130,13 +131,17 @@ func (n *Node) SetNodes(nodes []config.Capture) {
 	}
 	all := replica.NewRing(nodes)
 	n.ring.Store(new(slices.DeleteFunc(slices.Clone(all), func(listed config.Node) bool { return listed.Cell != n.limits.Load().Cell })))
-	isRemoved := func(previous config.Node) bool {
-		return !slices.ContainsFunc(all, func(listed config.Node) bool { return listed.Name == previous.Name })
+	isListed := func(previous config.Node) bool {
+		return slices.ContainsFunc(all, func(listed config.Node) bool { return listed.Name == previous.Name })
 	}
-	if previous := n.allNodes.Swap(&all); previous != nil && slices.ContainsFunc(*previous, isRemoved) {
-		n.removalCount.Add(1)
-		n.auditor.requestAudit()
+	if previous := n.allNodes.Swap(&all); previous != nil {
+		if removed := slices.DeleteFunc(slices.Clone(*previous), isListed); len(removed) > 0 {
+			n.dropReceipts(removed)
+			n.removalCount.Add(1)
+			n.auditor.requestAudit()
+		}
 	}
+	n.updateReceiptKeepers()
 	sendWakeup(n.adoptionRequests)
 }
 
@@ -150,6 +155,7 @@ func (n *Node) Serve(ctx context.Context, listener net.Listener) {
 	goroutines.Go(func() { newRepairer(n).run(ctx) })
 	goroutines.Go(func() { n.trackCatchUp(ctx) })
 	goroutines.Go(func() { n.announceBatches(ctx) })
+	goroutines.Go(func() { n.sendReceiptsPeriodically(ctx) })
 	goroutines.Go(func() { n.runAudits(ctx) })
 	goroutines.Go(func() { n.revokeReleasesPeriodically(ctx) })
 	goroutines.Go(func() { n.saveManifestPeriodically(ctx) })

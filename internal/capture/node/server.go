@@ -32,10 +32,11 @@ var allowedRoles = map[transport.Operation][]pki.Role{
 	transport.OperationAdopt:  {pki.RoleCapture},
 	transport.OperationAudit:  {pki.RoleCapture},
 
-	transport.OperationRelease:    {pki.RoleCapture},
-	transport.OperationAcceptLoss: {pki.RoleOperator},
-	transport.OperationArbitrate:  {pki.RoleProxy},
-	transport.OperationReplicate:  {pki.RoleProxy},
+	transport.OperationRelease:         {pki.RoleCapture},
+	transport.OperationExchangeReceipt: {pki.RoleCapture},
+	transport.OperationAcceptLoss:      {pki.RoleOperator},
+	transport.OperationArbitrate:       {pki.RoleProxy},
+	transport.OperationReplicate:       {pki.RoleProxy},
 }
 
 func listClientRoles() []pki.Role { return slices.Concat(slices.Collect(maps.Values(allowedRoles))...) }
@@ -84,7 +85,7 @@ func (n *Node) serveConnection(ctx context.Context, socket net.Conn) error {
 }
 
 func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request transport.Request) error {
-	_, role := pki.GetPeer(conn.ConnectionState())
+	callerName, role := pki.GetPeer(conn.ConnectionState())
 	if err := n.checkRequest(request, role); err != nil {
 		return err
 	}
@@ -104,7 +105,7 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 		}
 		return n.serveScan(ctx, conn, request)
 	case transport.OperationStatus:
-		if request.AwaitsAudit && !n.auditBatches() {
+		if request.AwaitsAudit && !n.auditBatches(ctx) {
 			return errors.New("some batches are on none of the capture nodes that the node can reach")
 		}
 	case transport.OperationRelease:
@@ -112,6 +113,8 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 			return err
 		}
 		request.Batches = record.BatchSet{}
+	case transport.OperationExchangeReceipt:
+		return conn.SendStatus(request, transport.Status{Receipt: n.keepReceipt(callerName, request.Batches)})
 	case transport.OperationAdopt:
 		if err := n.store.AdoptSegments(ctx, request.Segments); err != nil {
 			return err

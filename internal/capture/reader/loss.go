@@ -48,11 +48,30 @@ type lossCheck struct {
 }
 
 // startLossCheck reads the manifests first, because the nodes may be running.
-func (r *Reader) startLossCheck(nodes []config.Capture) *lossCheck {
+func (r *Reader) startLossCheck(nodes []config.Capture, receipts map[string]record.BatchSet) *lossCheck {
 	if !r.isOffline {
 		return &lossCheck{reader: r}
 	}
-	return &lossCheck{reader: r, directories: nodes, expected: r.mergeManifests(nodes).ListExpected()}
+	merged := r.mergeManifests(nodes)
+	for _, node := range nodes {
+		merged.Expected.AddSet(receipts[node.Name])
+	}
+	return &lossCheck{reader: r, directories: nodes, expected: merged.ListExpected()}
+}
+
+// loadReceipts returns the batches that the directories of other cells name for each node.
+func (r *Reader) loadReceipts(nodes []config.Capture) map[string]record.BatchSet {
+	if !r.isOffline || len(groupByCell(nodes)) == 1 {
+		return nil
+	}
+	receipts := map[string]record.BatchSet{}
+	for _, node := range nodes {
+		manifest, _ := store.LoadManifest(os.DirFS(node.Directory)) // The scan reports an unreadable directory.
+		for name, receipt := range manifest.Receipts {
+			receipts[name] = receipts[name].Union(receipt)
+		}
+	}
+	return receipts
 }
 
 func (r *Reader) mergeManifests(nodes []config.Capture) (merged store.Manifest) {

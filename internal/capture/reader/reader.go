@@ -107,9 +107,9 @@ func (r *Reader) scanNodes(ctx context.Context, nodes []config.Capture, queries 
 		return ctx.Err()
 	}
 	result := &scanResult{startTime: time.Now(), nodeErrors: make([]error, len(nodes)), nodeLists: make([][]config.Node, len(nodes)), losses: map[string]*lossCheck{}}
-	stragglersByCell := map[string]*stragglers{}
+	stragglersByCell, receipts := map[string]*stragglers{}, r.loadReceipts(nodes)
 	for name, members := range groupByCell(nodes) {
-		result.losses[name], stragglersByCell[name] = r.startLossCheck(members), newStragglers(members, silenceTimeout)
+		result.losses[name], stragglersByCell[name] = r.startLossCheck(members, receipts), newStragglers(members, silenceTimeout)
 	}
 	var scans sync.WaitGroup
 	for index, query := range queries {

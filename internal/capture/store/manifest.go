@@ -27,6 +27,8 @@ type Manifest struct {
 	Lost record.BatchSet `json:"lost"`
 	// AcceptanceTime is when an operator last accepted a loss.
 	AcceptanceTime time.Time `json:"acceptance_time,omitzero"`
+	// Receipts has some batches of nodes of other cells, by the node's name. It is replaced, and never modified.
+	Receipts map[string]record.BatchSet `json:"receipts,omitempty"`
 }
 
 // ListExpected returns the batches that need a copy. They include those whose release is revoked.

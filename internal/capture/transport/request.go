@@ -66,6 +66,9 @@ const (
 	// OperationRelease names Batches that need no copy any more, and is answered by a
 	// Status. Another Request may follow.
 	OperationRelease Operation = "release"
+	// OperationExchangeReceipt makes the node keep Batches, unless that is empty, for the caller
+	// from another cell. It is answered by a Status with what it keeps.
+	OperationExchangeReceipt Operation = "exchange-receipt"
 )
 
 // Request is the first frame of a connection.

@@ -55,6 +55,8 @@ type Status struct {
 	RecoveryAge time.Duration `json:"recovery_age,omitempty"`
 	// Revocations is set if a capture node asks for it.
 	Revocations pki.Revocations `json:"revocations,omitempty"`
+	// Receipt answers OperationExchangeReceipt.
+	Receipt record.BatchSet `json:"receipt,omitzero"`
 	// HasMore is true if another Status follows, with more of each set of batches.
 	HasMore bool `json:"has_more,omitempty"`
 }
