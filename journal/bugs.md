@@ -52,10 +52,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [overload-1](bugs/overload-1.md) | an admitted upload hangs on an overloaded machine |  |
 | [quota-1](bugs/quota-1.md) | concurrent uploads pass their source's bound |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
-| [services-1](bugs/services-1.md) | the start of a database shows in `df` and `ps` |  |
-| [services-2](bugs/services-2.md) | local clients of a database are not checked against the persona's passwords |  |
-| [services-3](bugs/services-3.md) | `systemctl` does not control the databases |  |
-| [services-4](bugs/services-4.md) | a login to a database depends on the slot's client program |  |
+| [services-1](bugs/services-1.md) | the start of a database shows in `ps` |  |
 | [slot-start-1](bugs/slot-start-1.md) | handoffs time out while the kernel's network lock is contended |  |
 | [spec-19](bugs/spec-19.md) | the overlay cannot rename a directory of the image |  |
 | [paused-handshake](bugs/paused-handshake.md) | a connection without a login waits for its paused proxy |  |
@@ -469,6 +466,9 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [revoke-5](bugs/revoke-5.md) | an export during a loss omitted uploads for good |  |
 | [revoked-release](bugs/revoked-release.md) | the loss of restored batches was not reported |  |
 | [scp-directories](bugs/scp-directories.md) | the names of `scp -r` uploads lacked their directories |  |
+| [services-2](bugs/services-2.md) | local clients of a database are not checked against the persona's passwords |  |
+| [services-3](bugs/services-3.md) | `systemctl` does not control the databases |  |
+| [services-4](bugs/services-4.md) | a login to a database depends on the slot's client program |  |
 | [services-5](bugs/services-5.md) | a shell that overlapped a database connection was closed after a shortage of slots |  |
 | [shells-1](bugs/shells-1.md) | after one overlap, every later write of a generic visit is dropped |  |
 | [shells-2](bugs/shells-2.md) | a command right after Ctrl-C is confirmed, and the next login lacks its write |  |

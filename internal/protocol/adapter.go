@@ -86,8 +86,8 @@ type Server struct {
 	HasAttackerAccount bool
 	// PrivateKey is a PEM-encoded SSH key. It is optional.
 	PrivateKey []byte
-	// EnsureAccount, if not nil, creates an account of the persona before a change of the user.
-	EnsureAccount func(ctx context.Context, user string) error
+	// EnsureAccount, if not nil, creates an account of the persona before a change of the user, and returns its Password.
+	EnsureAccount func(ctx context.Context, user string) (password string, err error)
 	// Dial opens another connection to the same server, for a query cancel.
 	Dial func(ctx context.Context) (net.Conn, error)
 }
@@ -152,6 +152,8 @@ type Login struct {
 	// Parameters holds what a decoy needs to reproduce the handshake, such as
 	// PostgreSQL start-up parameters or MySQL capability flags.
 	Parameters map[string]string `json:"parameters,omitempty"`
+	// Password is set if a database's client has logged in with one of the persona's.
+	Password string `json:"password,omitempty"`
 	// PasswordDigest logs in to a MySQL account whose password the visit has set.
 	PasswordDigest []byte `json:"password_digest,omitempty"`
 }
@@ -200,7 +202,12 @@ type Binding struct {
 	Kernel *Kernel `json:"kernel,omitempty"`
 	// HostKeys is set only for a whole machine.
 	HostKeys *HostKeys `json:"host_keys,omitempty"`
+	// Passwords is set only for a full machine whose programs can connect to its databases.
+	Passwords Passwords `json:"passwords,omitempty"`
 }
+
+// Passwords has the first password of each of a persona's accounts, by protocol and user.
+type Passwords map[string]map[string]string
 
 // GetAttackerProtocol returns the name of the adapter that faces the attacker.
 func (b Binding) GetAttackerProtocol() string { return cmp.Or(b.Frontend, b.Protocol) }

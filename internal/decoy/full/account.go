@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"log/slog"
-	"regexp"
 	"strings"
 	"time"
 
@@ -19,9 +18,6 @@ const (
 	// maxAccountSize keeps the answer within one message, also after its escaping.
 	maxAccountSize = 128 << 10
 )
-
-// unavailableServer matches a client's messages for a database that is full or stopped.
-var unavailableServer = regexp.MustCompile(`Too many connections|Can't connect|Lost connection|too many clients|remaining connection slots|database system is|Is the server running`)
 
 // shellAccounts runs the script of a slot whose guest serves the shell itself.
 var shellAccounts = &installedDaemon{daemon: &openSSHDaemon}
@@ -46,6 +42,9 @@ func (s *slotService) readAccount(openContext context.Context, binding protocol.
 	if server == nil {
 		server = shellAccounts
 	}
+	if server.dialect != nil {
+		return s.readSQLAccount(ctx, binding, query.User)
+	}
 	if server.accountScript == "" {
 		return protocol.StoredAccount{}, nil
 	}
@@ -62,11 +61,7 @@ func (s *slotService) readAccount(openContext context.Context, binding protocol.
 	output, err := s.runLoginScript(ctx, server, server.accountScript, "LOGIN_USER="+query.User, "INITIAL_HASH="+layout.DerivePasswordHash(binding),
 		"SOURCE="+binding.Source.Addr().Unmap().String(), "PASSWORD_HEX="+hex.EncodeToString(query.Password), fmt.Sprint("NEEDS_KEYS=", query.NeedsKeys),
 		fmt.Sprint("HAS_EXISTED=", query.User == server.defaultLogin || s.hasLoggedIn(query.User)))
-	if err != nil && ctx.Err() == nil && server.clientScript != "" && !unavailableServer.MatchString(err.Error()) && s.Probe(ctx) == nil {
-		// The visit has removed every account that can read the others, so the persona's are unlikely to remain.
-		return protocol.StoredAccount{PasswordHash: protocol.LockedPasswordHash}, nil
-	}
-	if err != nil && server.clientScript == "" && openContext.Err() == nil && s.Probe(openContext) == nil {
+	if err != nil && openContext.Err() == nil && s.Probe(openContext) == nil {
 		return protocol.StoredAccount{ScriptError: err.Error()}, nil
 	}
 	// With a single user id, sshd cannot separate its privileges.

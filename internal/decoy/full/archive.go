@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path"
+	"slices"
 	"time"
 
 	"decoysplice/internal/base/exactjson"
@@ -35,6 +36,11 @@ type sandboxHeader struct {
 	// AddedServices has the protocols that the slot has started besides its own, and AddedUsers what Users has for that.
 	AddedServices []string            `json:"added_services,omitempty"`
 	AddedUsers    map[string][]string `json:"added_users,omitempty"`
+	// StoppedServers has the protocols whose daemon the visit has ended. Only a reboot starts them.
+	StoppedServers []string `json:"stopped_servers,omitempty"`
+	// HiddenUsage is that of the sandbox. ShownUsage overrides it, and is nil in the record of a running slot.
+	HiddenUsage sandbox.DiskUsage  `json:"hidden_usage,omitzero"`
+	ShownUsage  *sandbox.DiskUsage `json:"shown_usage,omitempty"`
 	// HasDump is set if the result of a server's dumpScript has all confirmed writes.
 	HasDump bool `json:"dump,omitempty"`
 	// CrashDumpID is random. If the files have it, a dumpScript has succeeded after the crash of the host's process.
@@ -44,6 +50,13 @@ type sandboxHeader struct {
 // listDumpVariables returns the environment of a rebootScript or loadScript.
 func (h sandboxHeader) listDumpVariables() []string {
 	return []string{fmt.Sprint("HAS_DUMP=", h.HasDump), "CRASH_DUMP_ID=" + h.CrashDumpID}
+}
+
+// applyUsage makes df in box show what it did in the saved slot.
+func (h sandboxHeader) applyUsage(box *sandbox.Sandbox) {
+	if box.SetHiddenUsage(h.HiddenUsage); h.ShownUsage != nil {
+		box.SetShownUsage(*h.ShownUsage)
+	}
 }
 
 // layerVersion tells a layer from one that was made again at its path.
@@ -67,10 +80,11 @@ func (s *sandboxSlot) Save(ctx context.Context, store decoy.StoreFunc) (err erro
 	if s.hasForeignProgram(servers) {
 		return decoy.ErrSlotBusy
 	}
-	header, err := s.encodeHeader(ctx, sandboxHeader{})
+	header, err := s.encodeHeader(ctx, sandboxHeader{StoppedServers: s.listStoppedServers(servers)})
 	if err != nil {
 		return err
 	}
+	defer s.sandbox.SetShownUsage(s.sandbox.ReadShownUsage()) // A restart copies files from the template.
 	for _, server := range servers {
 		if err := server.daemon.stop(ctx, s.sandbox); err != nil {
 			return err
@@ -119,11 +133,12 @@ func (s *sandboxSlot) encodeHeader(ctx context.Context, header sandboxHeader) (_
 	if header.Kernel, err = s.sandbox.ReadKernelState(ctx); err != nil {
 		return nil, err
 	}
+	header.ShownUsage = new(s.sandbox.ReadShownUsage())
 	return s.completeHeader(header)
 }
 
 func (s *sandboxSlot) addSlotState(header *sandboxHeader) {
-	header.HasInterface, header.BootTime = s.hasInterface.Load(), s.bootTime
+	header.HasInterface, header.BootTime, header.HiddenUsage = s.hasInterface.Load(), s.bootTime, s.sandbox.GetHiddenUsage()
 	for _, service := range s.listServices()[1:] {
 		header.AddedServices = append(header.AddedServices, service.protocolName)
 	}
@@ -244,7 +259,7 @@ func openSavedLayers(versions []layerVersion) (layers []*sandbox.Layer, err erro
 // resumeServer precedes the binding.
 func (s *slotService) resumeServer(ctx context.Context, header sandboxHeader) error {
 	d := s.daemon
-	if d == nil || d.bindScript != "" {
+	if d == nil || d.bindScript != "" || !header.IsShutDown && slices.Contains(header.StoppedServers, s.protocolName) {
 		return nil
 	}
 	if header.IsShutDown && d.rebootScript != "" {
@@ -258,7 +273,7 @@ func (s *slotService) resumeServer(ctx context.Context, header sandboxHeader) er
 	if !header.HasDump && header.CrashDumpID == "" || d.loadScript == "" {
 		return nil
 	}
-	if err := runBeforeBinding(ctx, s.sandbox, d.buildCommand(d.loadScript, header.listDumpVariables()...), nil); err != nil {
+	if err := runBeforeBinding(ctx, s.sandbox, d.buildClientCommand(d.loadScript, header.listDumpVariables()...), nil); err != nil {
 		// Its clients must not read the tables without their rows.
 		stopErr := s.sandbox.Run(ctx, sandbox.Command{Script: "pkill --signal KILL --exact " + path.Base(d.program), User: d.user}, nil)
 		return fmt.Errorf("load the rows of %s: %w", d.program, errors.Join(err, stopErr))
@@ -311,6 +326,7 @@ func (s *sandboxService) resumeSlot(ctx context.Context, slot *sandboxSlot, bind
 			slot.addUser(loginUser{protocolName, user})
 		}
 	}
+	header.applyUsage(slot.sandbox)
 	s.setDestination(slot, binding)
 	slot.publishRecording()
 	if err := slot.sandbox.SetKernelState(ctx, header.Kernel); err != nil || !header.IsShutDown {

@@ -1,6 +1,7 @@
 package full
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"embed"
@@ -37,9 +38,10 @@ type daemon struct {
 	templateScript string
 	// templateDirectory, relative to the root, holds that state.
 	templateDirectory string
-	// flushScript is optional. It moves confirmed writes from the server's memory to its files, or
-	// prints "stop" if only stopScript does that.
-	flushScript string
+	// dialect is set for a database.
+	dialect sqlDialect
+	// unloggedScript is optional. It prints "stop" if only stopScript moves all confirmed writes to the server's files.
+	unloggedScript string
 	// startScript runs before the slot enters the pool.
 	startScript string
 	// bindScript is optional. It runs once the sandbox has its host name and
@@ -55,6 +57,8 @@ type daemon struct {
 	dumpScript, loadScript string
 	// clientScript is set for a database. It defines run_sql for the other scripts.
 	clientScript string
+	// clientUser, if set, replaces user for the scripts that run after a visit may have locked an account.
+	clientUser string
 	// settingsScript defines functions for accountScript.
 	settingsScript string
 	// loginScript is optional. It creates the login LOGIN_USER, and is not run
@@ -76,18 +80,18 @@ var (
 	postgresDaemon = daemon{
 		debianPackage: "postgresql", programPattern: "/usr/lib/postgresql/*/bin/postgres", user: "postgres", port: 5432,
 		templateScript: "postgres-template.sh", startScript: "postgres-start.sh", clientScript: "postgres-client.sh",
-		accountScript: "postgres-account.sh", loginScript: "postgres-login.sh", defaultLogin: "postgres",
+		dialect: postgresDialect{}, defaultLogin: "postgres",
 		stopScript: "postgres-stop.sh", resumeScript: "postgres-resume.sh", rebootScript: "postgres-reboot.sh",
-		templateDirectory: "var/lib/postgresql", flushScript: "postgres-flush.sh", seedScript: "postgres-seed.sh",
+		templateDirectory: "var/lib/postgresql", unloggedScript: "postgres-unlogged.sh", seedScript: "postgres-seed.sh",
 		clientName: regexp.MustCompile(`^(psql|pg|(cluster|create|drop|reindex|vacuum)(db|user))`), fileReference: compileFileReference("postgres", `\bpg_[a-z]`),
 	}
 	mariaDBDaemon = daemon{
 		debianPackage: "mariadb-server", programPattern: "/usr/sbin/mariadbd", user: "mysql", port: 3306,
 		templateScript: "mariadb-template.sh", startScript: "mariadb-start.sh", clientScript: "mariadb-client.sh",
-		accountScript: "mariadb-account.sh", loginScript: "mariadb-login.sh", defaultLogin: "root",
+		dialect: mariaDBDialect{}, defaultLogin: "root",
 		stopScript: "mariadb-stop.sh", resumeScript: "mariadb-start.sh", rebootScript: "mariadb-reboot.sh", uuidScript: "mariadb-uuid.sh",
-		templateDirectory: "var/lib/mysql", flushScript: "mariadb-flush.sh", dumpScript: "mariadb-dump.sh", loadScript: "mariadb-load.sh",
-		seedScript: "mariadb-seed.sh",
+		templateDirectory: "var/lib/mysql", dumpScript: "mariadb-dump.sh", loadScript: "mariadb-load.sh",
+		seedScript: "mariadb-seed.sh", clientUser: "root",
 		clientName: regexp.MustCompile(`^(mariadb($|-)|mysql($|[^d]|dump))`), fileReference: compileFileReference("mysql|mariadb", `\.ibd\b`),
 	}
 	openSSHDaemon = daemon{
@@ -171,6 +175,13 @@ func (d *installedDaemon) buildCommand(scriptName string, variables ...string) s
 	return sandbox.Command{Script: readScript(d.clientScript) + readScript(d.settingsScript) + readScript(scriptName), Environment: slices.Concat(d.environment, variables), User: d.user}
 }
 
+// buildClientCommand is buildCommand for stopScript, dumpScript and loadScript.
+func (d *installedDaemon) buildClientCommand(scriptName string, variables ...string) sandbox.Command {
+	command := d.buildCommand(scriptName, variables...)
+	command.User = cmp.Or(d.clientUser, d.user)
+	return command
+}
+
 func readScript(name string) string {
 	script, err := scripts.ReadFile("scripts/" + name)
 	if err != nil && name != "" {
@@ -180,6 +191,7 @@ func readScript(name string) string {
 }
 
 func (d *installedDaemon) start(ctx context.Context, box *sandbox.Sandbox) error {
+	defer box.SetShownUsage(box.ReadShownUsage())
 	if err := runBeforeBinding(ctx, box, d.buildCommand(d.startScript), nil); err != nil {
 		return fmt.Errorf("start %s: %w", d.program, err)
 	}
@@ -202,7 +214,7 @@ func (d *installedDaemon) stop(ctx context.Context, box *sandbox.Sandbox, variab
 	if d.stopScript == "" {
 		return errors.ErrUnsupported
 	}
-	output, err := box.ReadOutput(ctx, d.buildCommand(d.stopScript, variables...), maxReasonSize)
+	output, err := box.ReadOutput(ctx, d.buildClientCommand(d.stopScript, variables...), maxReasonSize)
 	switch reason := strings.TrimSpace(string(output)); reason {
 	case "":
 		return err

@@ -77,7 +77,7 @@ func TestSharedFilesAreUnchangedByAnotherSlot(t *testing.T) {
 		defer slot.Close()
 		testenv.RequireNoError(t, slot.sandbox.Run(t.Context(), sandbox.Command{User: user, Script: `
 			cd /var/lib/postgresql/*/main
-			[[ $(cat /proc/1/comm pg_ident.conf) == systemd*USERNAME ]]
+			[[ $(cat /proc/1/comm pg_ident.conf) == systemd*'\1' ]]
 			echo changed >>pg_ident.conf
 			echo changed >/proc/1/comm || true`}, nil))
 	}

@@ -30,11 +30,20 @@ type loginState struct {
 	// deferredUser is that of a first session which has not logged in yet.
 	deferredUser atomic.Pointer[string]
 	verdicts     verdictQueue
+	// passwords has, by user, the persona's password of the latest login to a database.
+	passwords sync.Map
+	// hasLocalAccounts is set once prepareLocalClients has succeeded.
+	hasLocalAccounts atomic.Bool
 }
 
 func (s *slotService) hasLoggedIn(user string) bool {
 	_, found := s.users.Load(loginUser{s.protocolName, user})
 	return found
+}
+
+// hasExisted reports whether only the visit can have removed the account of user.
+func (s *slotService) hasExisted(user string) bool {
+	return user == s.daemon.defaultLogin || s.hasLoggedIn(user)
 }
 
 func (s *slotService) addLoginUser(user string) { s.addUser(loginUser{s.protocolName, user}) }
@@ -47,18 +56,18 @@ func (s *sandboxSlot) addUser(user loginUser) {
 	}
 }
 
-// runLoginScript runs the account script or the login script of server.
+// runLoginScript runs a script of server that may connect to it.
 func (s *slotService) runLoginScript(ctx context.Context, server *installedDaemon, scriptName string, variables ...string) ([]byte, error) {
-	if server.clientScript != "" {
+	if server.dialect != nil {
 		s.logins.mutex.RLock()
 		defer s.logins.mutex.RUnlock()
 	}
-	return s.sandbox.ReadOutput(ctx, server.buildCommand(scriptName, variables...), maxAccountSize)
+	return s.sandbox.ReadOutput(ctx, server.buildClientCommand(scriptName, variables...), maxAccountSize)
 }
 
 // createLogin adds an account of the persona to the server, unless it has been used before.
 func (s *slotService) createLogin(ctx context.Context, user string) error {
-	if d := s.daemon; d.loginScript != "" && user != d.defaultLogin && !s.hasLoggedIn(user) {
+	if d := s.daemon; d.loginScript != "" && !s.hasExisted(user) {
 		if _, err := s.runLoginScript(ctx, d, d.loginScript, "LOGIN_USER="+user); err != nil {
 			return fmt.Errorf("create login %q: %w", user, err)
 		}
@@ -66,8 +75,7 @@ func (s *slotService) createLogin(ctx context.Context, user string) error {
 	return nil
 }
 
-// openServerSession needs no password: the proxy has authenticated the attacker, and
-// nothing outside the sandbox can reach the server.
+// openServerSession trusts the proxy, which has authenticated the attacker. Nothing outside the sandbox can reach the server.
 func (s *slotService) openServerSession(ctx context.Context, binding protocol.Binding) (protocol.Conn, error) {
 	d := s.daemon
 	server := protocol.Server{
@@ -77,14 +85,14 @@ func (s *slotService) openServerSession(ctx context.Context, binding protocol.Bi
 		PrivateKey:         d.privateKey,
 		Dial:               func(ctx context.Context) (net.Conn, error) { return d.dial(ctx, s.sandbox, binding) },
 	}
-	server.EnsureAccount = func(ctx context.Context, user string) error {
+	server.EnsureAccount = func(ctx context.Context, user string) (string, error) {
+		s.logins.mutex.Lock()
+		defer s.logins.mutex.Unlock()
 		defer s.addLoginUser(user)
-		return s.createLogin(ctx, user)
+		return s.prepareSQLAccount(ctx, protocol.Login{User: user})
 	}
-	if binding.Login.PasswordDigest == nil {
-		if err := s.createLogin(ctx, server.User); err != nil {
-			return nil, err
-		}
+	if err := s.createLogin(ctx, server.User); err != nil {
+		return nil, err
 	}
 	conn, err := s.connectServer(ctx, server)
 	if d.daemon == &openSSHDaemon && err != nil && s.restoreLoginKey(ctx) == nil {
@@ -115,11 +123,16 @@ func (s *slotService) restoreLoginKey(ctx context.Context) error {
 	return s.sandbox.Run(ctx, s.daemon.buildCommand("sshd-repair.sh"), nil)
 }
 
-func (s *slotService) connectServer(ctx context.Context, server protocol.Server) (protocol.Conn, error) {
+func (s *slotService) connectServer(ctx context.Context, server protocol.Server) (_ protocol.Conn, err error) {
 	d := s.daemon
-	if d.clientScript != "" {
+	if d.dialect != nil {
 		s.logins.mutex.Lock()
 		defer s.logins.mutex.Unlock()
+		if login := server.Binding.Login; login.PasswordDigest == nil {
+			if server.Password, err = s.prepareSQLAccount(ctx, protocol.Login{User: server.User, Password: login.Password}); err != nil {
+				return nil, err
+			}
+		}
 	}
 	if err := d.setIdentityVariables(s.sandbox, server.Binding); err != nil {
 		return nil, err

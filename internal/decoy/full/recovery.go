@@ -87,7 +87,7 @@ func (s *sandboxSlot) EnableRecovery(record decoy.RecoveryRecord, timeout time.D
 	for _, d := range s.listDatabases() {
 		if d.dumpScript != "" {
 			header.CrashDumpID = s.recovery.getCrashDumpID()
-			recovery.Dump = d.buildCommand(d.dumpScript, "CRASH_DUMP_ID="+header.CrashDumpID)
+			recovery.Dump = d.buildClientCommand(d.dumpScript, "CRASH_DUMP_ID="+header.CrashDumpID)
 		}
 	}
 	var listener *os.File

@@ -14,6 +14,7 @@ func (d *installedDaemon) seedDatabase(ctx context.Context, box *sandbox.Sandbox
 	if d.seedScript == "" || binding.GetRoleDatabase() == "" {
 		return
 	}
+	defer box.SetShownUsage(box.ReadShownUsage())
 	seed := hostmodel.NewHost(binding).ExpandBait(binding.Role.SQLSeed)
 	if err := box.Run(ctx, d.buildCommand(d.seedScript, "DATABASE="+binding.Role.Database, "SEED="+seed), nil); err != nil && ctx.Err() == nil {
 		slog.Warn("the sql_seed of a role has failed", "role", binding.Role.Name, "program", d.program, "error", err)

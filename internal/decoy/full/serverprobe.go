@@ -26,7 +26,7 @@ func (s *sandboxSlot) ProbeServer(ctx context.Context) error {
 
 func (s *slotService) probeServer(ctx context.Context) error {
 	const timeout, pollInterval = 30 * time.Second, 250 * time.Millisecond
-	if s.daemon == nil || s.daemon.clientScript == "" {
+	if s.daemon == nil || s.daemon.dialect == nil {
 		return nil
 	}
 	deadline := time.Now().Add(timeout)

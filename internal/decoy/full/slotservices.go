@@ -58,6 +58,16 @@ func (s *sandboxSlot) listServers() []*slotService {
 	})
 }
 
+// listStoppedServers returns the protocols of the daemons that are not among servers.
+func (s *sandboxSlot) listStoppedServers(servers []*slotService) (protocolNames []string) {
+	for _, service := range s.listServices() {
+		if service.daemon != nil && !slices.Contains(servers, service) {
+			protocolNames = append(protocolNames, service.protocolName)
+		}
+	}
+	return protocolNames
+}
+
 // listDatabases returns those that the slot runs or may start.
 func (s *sandboxSlot) listDatabases() (databases []*installedDaemon) {
 	for name := range databaseDaemons {
@@ -134,6 +144,7 @@ func (s *sandboxSlot) ensureService(protocolName string) (*slotService, error) {
 func (s *sandboxSlot) startServer(source *sandboxService) error {
 	ctx, cancel := context.WithTimeout(s.sandbox.GetContext(), startTimeout)
 	defer cancel()
+	defer s.sandbox.SetShownUsage(s.sandbox.ReadShownUsage())
 	d := source.daemon
 	if d.bindScript != "" {
 		return s.sandbox.ReplaceImitation(ctx, s.binding, source.protocolName, d.buildCommand(d.startScript), d.buildCommand(d.bindScript))
@@ -184,6 +195,11 @@ func (s *sandboxSlot) prepareConnection(clientName string, destination netip.Add
 		s.hasPostgresClient.Store(true)
 	}
 	s.startDatabases(isClientOf)
+	for _, service := range s.listServices() {
+		if d := service.daemon; d != nil && d.dialect != nil && isClientOf(d.daemon) {
+			service.prepareLocalClients()
+		}
+	}
 }
 
 // shallowListing matches an ls of /var/lib that does not descend into a data directory.

@@ -142,28 +142,6 @@ func TestSnapshotDoesNotRestartPostgreSQLUnderALocalClient(t *testing.T) {
 	expectMatch(t, runQueries(t, restoreSnapshot(t, machine, postgres, takeSnapshot(t, slot)), postgres, "SELECT sum(v)::text FROM t"), "^3$")
 }
 
-func TestKnownIssuesOfDatabasesBesideAShell(t *testing.T) {
-	machine := startServerMachine(t, Options{})
-	shell := newServerBinding("ssh", "root")
-	slot := acquireSlot(t, machine, shell)
-	client := openShell(t, slot, shell)
-	const query, readUsedSize = "psql -Ath 127.0.0.1 -U postgres -c 'SELECT 1'", "$(df --output=used / | tail -n 1)"
-	for _, issue := range []struct{ name, command, output string }{
-		{"services-1", "size=" + readUsedSize + "; " + query + "; echo $((" + readUsedSize + " - size > 10000))", "1\n1\n"},
-		{"services-2", "PGPASSWORD=wrong " + query, "1\n"},
-		{"services-3", "systemctl stop postgresql; echo $?; " + query, "0\n1\n"},
-	} {
-		if output := client.runCommand(issue.command); output != issue.output {
-			t.Errorf("%s printed %q; delete the known issue %s", issue.command, output, issue.name)
-		}
-	}
-	client.expectOutput("mv /usr/lib/postgresql/*/bin/psql /tmp", "")
-	account, err := slot.(*sandboxSlot).ReadAccount(t.Context(), newServerBinding("postgres", ""), protocol.AccountQuery{User: "postgres"})
-	if err != nil || account.PasswordHash != protocol.LockedPasswordHash {
-		t.Errorf("without psql the account is %+v with the error %v; delete the known issue services-4", account, err)
-	}
-}
-
 func TestDatabaseSlotStartsOpenSSH(t *testing.T) {
 	machine := startServerMachine(t, Options{Real: true})
 	postgres, shell := newServerBinding("postgres", "postgres"), newServerBinding("ssh", "root")

@@ -20,7 +20,7 @@ import (
 // A snapshot has the format of an archive, but depends only on the image. It includes the files of a
 // database's template, because each host makes its own with another system identifier.
 
-// flushTimeout bounds a flushScript or dumpScript, for which a login may have to wait.
+// flushTimeout bounds a flush or a dumpScript, for which a login may have to wait.
 const flushTimeout = 3 * time.Second
 
 // RestoreSnapshot is Restore for the untrusted result of decoy.SnapshotSlot or of ConvertArchive on any machine.
@@ -74,21 +74,21 @@ func writeSnapshot(ctx context.Context, box *sandbox.Sandbox, server *installedD
 // WriteSnapshot implements decoy.SnapshotSlot. A database recovers from the result as from a power loss.
 func (s *sandboxSlot) WriteSnapshot(ctx context.Context, hasSession bool, snapshot io.Writer) (err error) {
 	var serverPrograms []string
-	servers := s.listServers()
+	servers, shownUsage := s.listServers(), s.sandbox.ReadShownUsage()
 	for _, server := range servers {
 		d := server.daemon
 		if serverPrograms = append(serverPrograms, d.program); d.resumeScript == "" {
 			return errors.ErrUnsupported
 		}
-		switch output, flushErr := server.runFlushScript(ctx, d.flushScript); {
+		switch needsStop, flushErr := server.flushServer(ctx); {
 		case flushErr != nil:
 			return flushErr
-		case output != "stop":
+		case !needsStop:
 			continue
 		case hasSession || s.hasPostgresClient.Load() && s.hasForeignProgram(servers):
 			return decoy.ErrSlotBusy
 		}
-		if err := d.stop(ctx, s.sandbox, "KEEPS_CONFIGURATION=true", "LOGIN_USER="+d.defaultLogin); err != nil {
+		if err := d.stop(ctx, s.sandbox, "KEEPS_CONFIGURATION=true"); err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, d.resume(ctx, s.sandbox)) }()
@@ -98,7 +98,7 @@ func (s *sandboxSlot) WriteSnapshot(ctx context.Context, hasSession bool, snapsh
 		return err
 	}
 	err = s.sandbox.RunFrozen(serverPrograms, func() (err error) {
-		header := sandboxHeader{IsShutDown: !s.sandbox.IsIdle(ctx), HasDump: hasDump}
+		header := sandboxHeader{IsShutDown: !s.sandbox.IsIdle(ctx), HasDump: hasDump, StoppedServers: s.listStoppedServers(servers), ShownUsage: &shownUsage}
 		if header.Kernel, err = s.sandbox.ReadKernelState(ctx); err != nil {
 			return err
 		}
@@ -109,6 +109,22 @@ func (s *sandboxSlot) WriteSnapshot(ctx context.Context, hasSession bool, snapsh
 		return decoy.ErrSnapshotTorn
 	}
 	return err
+}
+
+// flushServer moves confirmed writes from the server's memory to its files, unless only a stop does that.
+func (s *slotService) flushServer(ctx context.Context) (needsStop bool, _ error) {
+	d := s.daemon
+	if output, err := s.runFlushScript(ctx, d.unloggedScript); err != nil || output == "stop" || d.dialect == nil {
+		return output == "stop", err
+	}
+	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
+	defer cancel()
+	s.logins.mutex.RLock()
+	defer s.logins.mutex.RUnlock()
+	if err := s.runAsAdministrator(ctx, d.defaultLogin, d.dialect.flush); err != nil {
+		return false, fmt.Errorf("flush %s: %w", d.program, err)
+	}
+	return false, nil
 }
 
 func dumpMemory(ctx context.Context, servers []*slotService) (hasDump bool, _ error) {
@@ -129,7 +145,7 @@ func (s *slotService) runFlushScript(ctx context.Context, scriptName string) (ou
 	}
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
-	printed, err := s.runLoginScript(ctx, s.daemon, scriptName, "LOGIN_USER="+s.daemon.defaultLogin)
+	printed, err := s.runLoginScript(ctx, s.daemon, scriptName)
 	if err != nil {
 		return "", fmt.Errorf("flush %s: %w", s.daemon.program, err)
 	}
@@ -150,6 +166,8 @@ func (s *sandboxService) convertArchive(ctx context.Context, binding protocol.Bi
 	if err != nil {
 		return err
 	}
+	header.applyUsage(box)
+	header.ShownUsage = new(box.ReadShownUsage()) // The snapshot also has the files of a template.
 	return errors.Join(writeSnapshot(ctx, box, s.daemon, header, snapshot), box.Close())
 }
 

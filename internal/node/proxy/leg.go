@@ -71,7 +71,7 @@ func (c *connection) openLease(ctx context.Context, request pool.Request) (*pool
 
 // addCallbacks completes a request, which is stored as plain data.
 func (r *relay) addCallbacks(request pool.Request) pool.Request {
-	request.EncodeHostKeys, request.GetRole = r.encodeHostKeys, r.getRole
+	request.EncodeHostKeys, request.GetRole, request.ListPasswords = r.encodeHostKeys, r.getRole, r.listDatabasePasswords
 	request.HandleSuspicion = r.wakeMachine
 	return request
 }

@@ -41,7 +41,8 @@ type acceptor struct {
 	host     protocol.Host
 	greeting Greeting
 	options  SessionOptions
-	// passwordDigest is as in protocol.Login.
+	// password and passwordDigest are as in protocol.Login.
+	password       string
 	passwordDigest []byte
 	// storedHash is protocol.StoredAccount.PasswordHash at the login.
 	storedHash string
@@ -61,7 +62,7 @@ func (Adapter) Accept(_ context.Context, socket net.Conn, host protocol.Host) (p
 	if err != nil {
 		return nil, protocol.Login{}, errors.Join(err, a.reportError(err))
 	}
-	login := protocol.Login{User: offered.user, Database: offered.database, Parameters: a.options.ListParameters(), PasswordDigest: a.passwordDigest}
+	login := protocol.Login{User: offered.user, Database: offered.database, Parameters: a.options.ListParameters(), Password: a.password, PasswordDigest: a.passwordDigest}
 	if err := socket.SetReadDeadline(time.Time{}); err != nil {
 		return nil, login, err
 	}

@@ -77,6 +77,9 @@ func (a *acceptor) authenticate(offered credentials) (err error) {
 		}
 	}
 	attempt := a.checkResponse(offered)
+	if a.storedHash == "" {
+		a.password, _ = a.findPassword(offered)
+	}
 	a.passwordDigest = recoverDigest(a.storedHash, offered.response, a.greeting.Scramble)
 	switch {
 	case len(offered.response) == 0:
@@ -120,14 +123,23 @@ func (a *acceptor) getPlugin() string {
 func (a *acceptor) isResponseValid(offered credentials) bool {
 	switch a.storedHash {
 	case "":
-		return slices.ContainsFunc(a.host.Persona().ListPasswords(Name, offered.user), func(password string) bool {
-			return bytes.Equal(offered.response, computeResponse(offered.plugin, password, a.greeting.Scramble))
-		})
+		_, isFound := a.findPassword(offered)
+		return isFound
 	case protocol.EmptyPasswordHash:
 		return len(offered.response) == 0
 	default:
 		return recoverDigest(a.storedHash, offered.response, a.greeting.Scramble) != nil
 	}
+}
+
+// findPassword returns the password of the persona that offered proves.
+func (a *acceptor) findPassword(offered credentials) (password string, isFound bool) {
+	for _, password := range a.host.Persona().ListPasswords(Name, offered.user) {
+		if bytes.Equal(offered.response, computeResponse(offered.plugin, password, a.greeting.Scramble)) {
+			return password, true
+		}
+	}
+	return "", false
 }
 
 func (a *acceptor) newAccessError(offered credentials) ServerError {

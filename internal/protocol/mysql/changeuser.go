@@ -42,7 +42,7 @@ func (c *serverConn) changeUser(input protocol.Message) error {
 }
 
 // switchAccount has no effect if the operator's account stands for those of all attackers.
-func (c *serverConn) switchAccount(offered credentials) error {
+func (c *serverConn) switchAccount(offered credentials) (err error) {
 	login := &c.server.Binding.Login
 	if offered.user == "" || c.server.User != login.User {
 		return nil
@@ -51,9 +51,9 @@ func (c *serverConn) switchAccount(offered credentials) error {
 	if len(offered.response) > 0 {
 		login.PasswordDigest = offered.response
 	} else if c.server.EnsureAccount != nil {
-		return c.server.EnsureAccount(c.closed, offered.user)
+		c.server.Password, err = c.server.EnsureAccount(c.closed, offered.user)
 	}
-	return nil
+	return err
 }
 
 // finishUserChange completes the login whose first packet is output, and returns

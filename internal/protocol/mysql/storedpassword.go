@@ -4,9 +4,16 @@ import (
 	"bytes"
 	"crypto/sha1"
 	"encoding/hex"
+	"fmt"
 	"slices"
 	"strings"
 )
+
+// FormatNativeHash returns what a server stores for password.
+func FormatNativeHash(password string) string {
+	digest := sha1.Sum([]byte(password))
+	return fmt.Sprintf("*%X", sha1.Sum(digest[:]))
+}
 
 // recoverDigest returns the SHA-1 of the password that a mysql_native_password
 // response proves, or nil if that password does not have storedHash.

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -77,7 +76,7 @@ func (h *handshake) authenticate(user string) (finalFrames []byte, err error) {
 		if storedHash != "" {
 			attempt.Success = matchesStoredHash(user, attempt.Credential, storedHash)
 		} else {
-			attempt.Success = protocol.TryPersonaPassword(h.host, Name, user, attempt.Credential)
+			attempt.Success, h.password = protocol.TryPersonaPassword(h.host, Name, user, attempt.Credential), attempt.Credential
 		}
 	default:
 		err = fmt.Errorf("the persona's %s %q is not scram-sha-256, md5 or password", AuthenticationKey, attempt.Method)
@@ -101,9 +100,12 @@ func (h *handshake) verifyMD5(attempt *event.Login, passwords []string, storedHa
 	salt := generateRandomBytes(md5SaltSize)
 	response, err := h.requestPassword(encodeAuthentication(authenticationMD5, string(salt)))
 	attempt.Credential = fmt.Sprintf("salt=%x,response=%s", salt, response)
-	attempt.Success = strings.HasPrefix(storedHash, "md5") && response == saltMD5Hash(storedHash, salt) || slices.ContainsFunc(passwords, func(password string) bool {
-		return response == computeMD5Response(attempt.User, password, salt)
-	})
+	attempt.Success = strings.HasPrefix(storedHash, "md5") && response == saltMD5Hash(storedHash, salt)
+	for _, password := range passwords {
+		if response == computeMD5Response(attempt.User, password, salt) {
+			attempt.Success, h.password = true, password
+		}
+	}
 	return err
 }
 

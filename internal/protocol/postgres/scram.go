@@ -35,17 +35,25 @@ func computeHMAC(key []byte, text string) []byte {
 	return hash.Sum(nil)
 }
 
+func deriveSCRAMKeys(password string, salt []byte, iterationCount int) (clientKey, storedKey, serverKey []byte, err error) {
+	saltedPassword, err := pbkdf2.Key(sha256.New, password, salt, iterationCount, sha256.Size)
+	clientKey = computeHMAC(saltedPassword, "Client Key")
+	digest := sha256.Sum256(clientKey)
+	return clientKey, digest[:], computeHMAC(saltedPassword, "Server Key"), err
+}
+
+// FormatSCRAMSecret returns what a server stores for password.
+func FormatSCRAMSecret(password string, salt []byte) (string, error) {
+	_, storedKey, serverKey, err := deriveSCRAMKeys(password, salt, scramIterationCount)
+	return fmt.Sprintf("%s$%d:%s$%s:%s", scramMechanism, scramIterationCount, encodeBase64(salt), encodeBase64(storedKey), encodeBase64(serverKey)), err
+}
+
 // computeSCRAMProofs returns what each side sends to prove that it knows password.
 func computeSCRAMProofs(password string, salt []byte, iterationCount int, authMessage string) (clientProof, serverSignature []byte, err error) {
-	saltedPassword, err := pbkdf2.Key(sha256.New, password, salt, iterationCount, sha256.Size)
-	if err != nil {
-		return nil, nil, err
-	}
-	clientKey := computeHMAC(saltedPassword, "Client Key")
-	storedKey := sha256.Sum256(clientKey)
-	clientProof = computeHMAC(storedKey[:], authMessage)
+	clientKey, storedKey, serverKey, err := deriveSCRAMKeys(password, salt, iterationCount)
+	clientProof = computeHMAC(storedKey, authMessage)
 	subtle.XORBytes(clientProof, clientProof, clientKey)
-	return clientProof, computeHMAC(computeHMAC(saltedPassword, "Server Key"), authMessage), nil
+	return clientProof, computeHMAC(serverKey, authMessage), err
 }
 
 // verifySCRAM runs the server side of SCRAM and completes attempt. After a
@@ -90,6 +98,7 @@ func (h *handshake) verifySCRAM(attempt *event.Login, passwords []string, secret
 			return nil, err
 		}
 		if attempt.Success = hmac.Equal(proof, final.proof); attempt.Success {
+			h.password = password
 			return encodeAuthentication(authenticationSASLFinal, "v="+encodeBase64(signature)), nil
 		}
 	}

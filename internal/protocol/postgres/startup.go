@@ -50,6 +50,8 @@ type handshake struct {
 	isSecure  bool
 	// sentUser is the user name before truncation.
 	sentUser string
+	// password is as in protocol.Login.
+	password string
 	// receiveTime is when the latest packet arrived.
 	receiveTime time.Time
 }
@@ -72,6 +74,7 @@ func (Adapter) Accept(_ context.Context, socket net.Conn, host protocol.Host) (p
 	if err != nil {
 		return nil, login, h.reportError(err)
 	}
+	login.Password = h.password
 	return newAttackerConn(h, append(finalFrames, encodeAuthentication(authenticationOK, "")...)), login, socket.SetDeadline(time.Time{})
 }
 

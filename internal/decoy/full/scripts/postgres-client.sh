@@ -1,27 +1,19 @@
 # These override the defaults that the visit has given a role or a database.
 export PGOPTIONS='--role=none --search_path=pg_catalog --statement_timeout=0 --idle_session_timeout=0
 	--default_transaction_read_only=off --session_preload_libraries= --local_preload_libraries='
-# The visit may have removed a database, or the rights of a role.
+# The visit may have removed a database.
 run_sql() {
-	for user in postgres "$LOGIN_USER"; do
-		for database in postgres template1 scratch; do
-			"${PROGRAM%/*}/psql" --no-psqlrc --no-align --tuples-only --set=ON_ERROR_STOP=1 --set=name="$LOGIN_USER" \
-				--username="$user" --dbname=$database <<<"$1" && return
-		done
+	for database in postgres template1 scratch; do
+		"${PROGRAM%/*}/psql" --no-psqlrc --no-align --tuples-only --set=ON_ERROR_STOP=1 --username=postgres --dbname=$database <<<"$1" && return
 	done
 	return 1
 }
-# A role that stands for one of the persona's accounts has a secret of no known password,
-# whose salt is the digest of its keys.
-format_initial_secret() { echo "'SCRAM-SHA-256\$4096:' || encode(decode(md5($1), 'hex'), 'base64') || '\$' || $1"; }
-derive_key() { echo "encode(sha256(('$1' || system_identifier || md5(:'name'))::bytea), 'base64')"; }
-select_initial_secret() { echo "(SELECT $(format_initial_secret "$(derive_key stored) || ':' || $(derive_key server)") FROM pg_control_system())"; }
 version=${PROGRAM%/bin/postgres}
 data=/var/lib/postgresql/${version##*/}/main
 # shellcheck disable=SC2034 # The other scripts use it.
 log=/var/log/postgresql/postgresql-${version##*/}-main.log
 # boot_copies has the configuration_files as of the machine's boot. A slot of release 8d213c5 lacks it.
-configuration_files=(postgresql.conf postgresql.auto.conf pg_hba.conf server.key server.crt PG_VERSION)
+configuration_files=(postgresql.conf postgresql.auto.conf pg_hba.conf pg_ident.conf server.key server.crt PG_VERSION)
 boot_copies=$data/pg_stat_tmp/.boot
 copy_configuration() {
 	local name

@@ -69,7 +69,7 @@ func (p *process) openEntry(name string) (int, error) {
 
 // describeFileSystem answers statfs(2) on the sandbox's overlay as for a disk that
 // also holds the image.
-func (p *process) describeFileSystem(machine hardware.Machine, arguments [6]uint64) response {
+func (p *process) describeFileSystem(machine hardware.Machine, hidden DiskUsage, arguments [6]uint64) response {
 	const imageInodeCount = 41_873
 	blockCount, reservedBlockCount, inodeCount := machine.CountBlocks(), machine.CountReservedBlocks(), machine.CountInodes()
 	target, origin := p.readPath(arguments[0]), "cwd"
@@ -91,7 +91,8 @@ func (p *process) describeFileSystem(machine hardware.Machine, arguments [6]uint
 	if err != nil || usage.Type != unix.OVERLAYFS_SUPER_MAGIC || usage.Blocks > hardware.Default.CountBlocks()/2 {
 		return continueResponse
 	}
-	usedBlockCount, usedInodeCount := machine.UsedBlockCount+usage.Blocks-usage.Bfree, imageInodeCount+usage.Files-usage.Ffree
+	shown := ComputeDiskUsage(usage).Subtract(hidden)
+	usedBlockCount, usedInodeCount := uint64(max(int64(machine.UsedBlockCount)+shown.BlockCount, 0)), uint64(max(imageInodeCount+shown.InodeCount, 0))
 	if usage.Bfree == 0 {
 		usedBlockCount = blockCount - reservedBlockCount
 	}

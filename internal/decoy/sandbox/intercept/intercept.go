@@ -65,6 +65,7 @@ type Handler struct {
 	systemName     atomic.Pointer[unix.Utsname]
 	machine        atomic.Pointer[hardware.Machine]
 	timeCorrection atomic.Pointer[TimeCorrection]
+	hiddenUsage    atomic.Pointer[DiskUsage]
 
 	destinationStart sync.Once
 	destinationCalls *rate.Limiter
@@ -278,7 +279,7 @@ func (h *Handler) decideCall(call notification, isPending func() bool) response 
 	case call.Number == unix.SYS_STATX:
 		return h.answerStatx(caller, call.Arguments)
 	case call.Number == unix.SYS_STATFS:
-		return caller.describeFileSystem(h.getHardware(), call.Arguments)
+		return caller.describeFileSystem(h.getHardware(), h.GetHiddenUsage(), call.Arguments)
 	case call.Number == unix.SYS_SETHOSTNAME:
 		return h.setHostname(caller, call.Arguments)
 	case call.Number == unix.SYS_IOCTL:

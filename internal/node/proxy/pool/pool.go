@@ -61,6 +61,8 @@ type Request struct {
 	EncodeHostKeys func() *protocol.HostKeys
 	// GetRole, if not nil, supplies Binding.Role.
 	GetRole func() *persona.Role
+	// ListPasswords, if not nil, supplies Binding.Passwords.
+	ListPasswords func() protocol.Passwords
 	// Detachable permits Lease.Detach.
 	Detachable bool
 	// Exclude names decoys that must not be chosen. Their hosts are avoided
@@ -85,6 +87,9 @@ func (r Request) convertFor(target *member) link.OpenRequest {
 	}
 	if r.Binding.IsVaried && r.GetRole != nil {
 		r.Binding.Role = r.GetRole()
+	}
+	if target.Tier == protocol.Full && r.ListPasswords != nil && (r.Binding.SharesSlot() || r.Binding.Protocol == "postgres") {
+		r.Binding.Passwords = r.ListPasswords()
 	}
 	if target.Tier == protocol.Cheap {
 		r.Binding.Kernel = nil // its host has the persona

@@ -9,12 +9,12 @@ import (
 const (
 	bootIDPath = "/proc/sys/kernel/random/boot_id"
 	// systemctlSize is the size of the script that the slot image has as /usr/bin/systemctl.
-	systemctlSize = "8254"
+	systemctlSize = "10278"
 )
 
 var (
 	// bundledSystemctl matches each size that the script has had, and so identifies the tree of a bundled machine.
-	bundledSystemctl = regexp.MustCompile(`\|(?:7387|7612|` + systemctlSize + `)(\|\d+\|/usr/bin/systemctl\|)`)
+	bundledSystemctl = regexp.MustCompile(`\|(?:7387|7612|8254|` + systemctlSize + `)(\|\d+\|/usr/bin/systemctl\|)`)
 	bootIDMetadata   = regexp.MustCompile(`\|.*\|` + bootIDPath + `\|`)
 	literalUUID      = regexp.MustCompile(`^[0-9a-f-]{36}$`)
 )

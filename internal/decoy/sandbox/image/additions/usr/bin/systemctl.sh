@@ -5,6 +5,8 @@ declare -A daemons=([cron]=468 [dbus]=469 [getty@tty1]=502 [ssh]=517 [systemd-jo
 base=$(pgrep -ox cron)
 [[ -s $state/.base ]] && read -r base <$state/.base
 for name in "${!daemons[@]}"; do daemons[$name]=$((${daemons[$name]} + ${base:-468} - 468)); done
+declare -A databases=([mariadb]=mariadbd [postgresql]=postgres [postgresql@15-main]=postgres)
+declare -A data=([mariadbd]=/var/lib/mysql/mysql [postgres]=/var/lib/postgresql/15/main) ports=([mariadbd]=3306 [postgres]=5432)
 finished=' ifupdown-pre kmod-static-nodes networking systemd-journal-flush systemd-modules-load systemd-random-seed systemd-remount-fs systemd-sysctl systemd-sysusers systemd-tmpfiles-setup systemd-udev-trigger systemd-update-utmp systemd-user-sessions '
 
 case ${0##*/} in
@@ -39,6 +41,7 @@ read_setting() { sed -n "s/^$1 *= *//p" "${path:-/dev/null}" | tail -n 1; }
 load_unit() {
 	name=${1%.service} path='' pid='' active=inactive sub=dead since=/run/systemd/session
 	[[ $name == sshd ]] && name=ssh
+	[[ $name == mysql?(d) ]] && name=mariadb
 	unit=$name
 	[[ $unit == *.@(timer|socket|target|path|mount) ]] || unit+=.service
 	for candidate in {/lib,/usr/local/lib,/run,/etc}/systemd/system/{"${unit/@*./@.}","$unit"}; do
@@ -51,6 +54,13 @@ load_unit() {
 	else
 		pid=${daemons[$name]}
 		[[ $finished == *" $name "* ]] && pid=0
+	fi
+	server=${databases[${name:-_}]}
+	if [[ $server ]] && { server_pid=$(pgrep -ox "$server") || [[ -d ${data[$server]} ]]; }; then
+		pid=$server_pid
+		[[ $name == postgresql && $pid ]] && pid=0
+	else
+		server=''
 	fi
 	[[ $pid ]] && active=active sub=running
 	[[ $pid == 0 ]] && sub=exited
@@ -77,8 +87,37 @@ print_sshd_config() {
 	[[ $2 == 0 || -z $has_match ]] || echo 'Match all'
 }
 
+run_as() { env -i -C / PATH=/usr/sbin:/usr/bin LANG=C.UTF-8 setpriv --reuid "$1" --regid "$1" --init-groups "${@:2}" </dev/null &>/dev/null; }
+
+# signal_server connects first, after which the server has all of its processes.
+signal_server() {
+	(: <"/dev/tcp/127.0.0.1/${ports[$server]}") 2>/dev/null
+	server_pid=$(pgrep -ox "$server") && kill "-$1" "$server_pid"
+}
+
+start_server() {
+	local file
+	if [[ $server == postgres ]]; then
+		rm -f "${data[postgres]}"/pg_stat_tmp/.boot/reloaded
+		for file in "${data[postgres]}"/pg_stat_tmp/.boot/*; do cp -p "${data[postgres]}/${file##*/}" "$file" 2>/dev/null; done
+		run_as postgres /usr/lib/postgresql/15/bin/pg_ctl start -D "${data[postgres]}" -l /var/log/postgresql/postgresql-15-main.log
+	else
+		rm -f /run/mysqld/mysqld.pid
+		run_as mysql setsid --fork /usr/sbin/mariadbd --defaults-file=/var/lib/mysql/my.cnf
+		while sleep 0.05; [[ ! -s /run/mysqld/mysqld.pid ]]; do pgrep -x mariadbd >/dev/null || return; done
+	fi
+}
+
 start_unit() {
 	[[ $pid ]] && return
+	if [[ $server ]]; then
+		echo 0 >"$state/$unit"
+		start_server && return
+		printf '%s\n' "Job for $unit failed because the control process exited with error code." \
+			"See \"systemctl status $unit\" and \"journalctl -xeu $unit\" for details." >&2
+		status=1
+		return
+	fi
 	pid=${daemons[$name]:-0}
 	local command user directory
 	command=$(read_setting ExecStart) user=$(read_setting User) directory=$(read_setting WorkingDirectory)
@@ -93,7 +132,11 @@ start_unit() {
 }
 
 stop_unit() {
-	[[ $sub == running ]] && kill "$pid" 2>/dev/null
+	if [[ $server && $pid ]]; then
+		signal_server "$([[ $server == postgres ]] && echo INT || echo TERM)" && timeout 90 tail --pid="$server_pid" --sleep-interval=0.01 -f /dev/null
+	elif [[ $sub == running ]]; then
+		kill "$pid" 2>/dev/null
+	fi
 	pid=''
 	echo >"$state/$unit"
 	echo "$base" >$state/.base # cron may be the unit
@@ -126,9 +169,9 @@ print_status() {
 list_units() {
 	local count=0 format='  %-34s %-6s %-6s %-7s %s\n' entry
 	[[ $no_legend ]] || printf "$format" UNIT LOAD ACTIVE SUB DESCRIPTION
-	for entry in $({ printf '%s\n' "${!daemons[@]}" $finished; ls $state; } | sed 's/\.service$//' | sort -u); do
+	for entry in $({ printf '%s\n' "${!daemons[@]}" "${!databases[@]}" $finished; ls $state; } | sed 's/\.service$//' | sort -u); do
 		load_unit "$entry" && [[ $pid && ${filter:-active} == @(active|loaded|$sub) ]] || continue
-		printf "$format" "$unit" loaded active $sub "$(read_setting Description | sed 's/%I/tty1/')"
+		printf "$format" "$unit" loaded active $sub "$(read_setting Description | sed 's/%I/tty1/; s/%i/15-main/')"
 		((++count))
 	done
 	[[ $no_legend ]] && return
@@ -180,6 +223,7 @@ start | stop | kill | restart | reload | try-restart | reload-or-restart | force
 			continue
 		fi
 		[[ $verb == @(stop|kill|restart) ]] && stop_unit
+		[[ $verb == *reload* && $server == postgres && $pid ]] && signal_server HUP
 		[[ $verb == @(start|restart|reload-or-restart) ]] && start_unit
 	done
 	(exec -a systemctl pgrep -x cron >/dev/null) ;; # Under that name, it first makes the daemons' processes match their units.

@@ -1,5 +1,0 @@
-# shellcheck disable=SC2154 # postgres-client.sh sets those variables.
-# A recovery would empty an unlogged table, which has an initialization fork.
-[[ -z $(find -L "$data"/{base,pg_tblspc} -name '*_init' -print -quit) ]] || exec echo stop
-# This covers asynchronous commits, and keeps a recovery from advancing sequences.
-run_sql CHECKPOINT >&2
