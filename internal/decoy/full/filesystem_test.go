@@ -4,6 +4,8 @@ import (
 	"os"
 	"os/exec"
 	"testing"
+
+	"decoysplice/internal/base/testenv"
 )
 
 func TestRootOnlyWritesToSysAreDenied(t *testing.T) {
@@ -11,9 +13,34 @@ func TestRootOnlyWritesToSysAreDenied(t *testing.T) {
 	client := logIn(t, startMachine(t, Options{}), "root")
 	client.expectOutput("chmod 777 /sys 2>/dev/null; stat -c '%A %U %G' /sys; cat /sys/block/vda/ro", "dr-xr-xr-x root root\n0\n")
 	client.expectOutput("mkdir /sys/probe 2>&1; ls /sys | grep -cx 'block\\|kernel'", "mkdir: cannot create directory '/sys/probe': Operation not permitted\n2\n")
+	client.expectOutput("mkdir /sys/block /sys/devices 2>/dev/null; ls /sys/block; cat /sys/devices/system/cpu/online", "vda\n0-3\n")
 	for _, path := range []string{"/sys/probe", "/sys/kernel/probe", "/sys/class/net/probe", "/proc/version"} {
 		client.expectOutput("echo x > "+path, "bash: line 1: "+path+": Permission denied\n")
 	}
+}
+
+// Each sysfs of the host slows the removal of every network namespace.
+func TestRootOnlySlotMountsASysfsOnlyForItsInterfaces(t *testing.T) {
+	requireHostRoot(t)
+	const countMounts = "grep -c ' - sysfs ' /proc/self/mountinfo"
+	machine := startMachine(t, Options{Network: recordingNetwork{calls: make(chan string, 8)}})
+	client, neighbor := logIn(t, machine, "root"), logIn(t, machine, "root")
+	client.expectOutput(countMounts+"; stat -f -c '%T %b' /sys/kernel; cd /sys/class; cat n?t/*/operstate", "0\nsysfs 0\nunknown\n")
+	client.expectOutput("flock -n /sys/kernel sh -c 'sleep 600 >/dev/null 2>&1 &'; flock -n /sys/kernel true; echo $?", "1\n")
+	neighbor.expectOutput("flock -n /sys/kernel true; echo $?", "0\n")
+	const listIdleDevices = "grep -lx 0 /sys/{class,devices/virtual}/net/*/statistics/rx_packets | wc -l; ls /sys/devices/virtual/net"
+	client.expectOutput("(: >/dev/tcp/127.0.0.1/1) 2>/dev/null; "+listIdleDevices, "0\nlo\n")
+	neighbor.expectOutput(listIdleDevices, "2\nlo\n")
+}
+
+func TestRootOnlySysShowsWhatAnUnprivilegedUserOfTheHostSees(t *testing.T) {
+	requireHostRoot(t)
+	const survey = `exec 2>&1; cd /sys; export LC_ALL=C; find bus/cpu bus/platform class/mem devices/virtual/mem module/printk -printf '%p %M %s %l\n' | sort; ls -f module | md5sum
+		cat devices/virtual/mem/null/{dev,uevent} bus/cpu/uevent; cat bus/pci/devices/*/config 2>/dev/null | wc -c; test -r bus/cpu/uevent; echo $?`
+	const script = `mount -t sysfs sysfs /sys && exec setpriv --reuid=65534 --regid=65534 --clear-groups bash -c "$0"`
+	expected, err := exec.CommandContext(t.Context(), "unshare", "--mount", "--net", "sh", "-c", script, survey).Output()
+	testenv.RequireNoError(t, err)
+	logIn(t, startMachine(t, Options{}), "root").expectOutput(survey, string(expected))
 }
 
 // systemd-nspawn gives a container such a /sys.

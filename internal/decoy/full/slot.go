@@ -233,7 +233,7 @@ func (s *sandboxSlot) addInterface() {
 	if s.hasInterface.Swap(true) {
 		return
 	}
-	if err := s.attachment.AddInterface(); err != nil {
+	if err := errors.Join(s.attachment.AddInterface(), s.sandbox.MountNetworkDevices()); err != nil {
 		slog.Warn("slot has no complete eth0", "error", err)
 	}
 }

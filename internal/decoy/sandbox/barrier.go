@@ -40,7 +40,7 @@ func (s *Sandbox) waitUntilBlocked(ctx context.Context) {
 }
 
 // describeBlockedProcesses returns a text that changes when a process runs. It is empty
-// if one is running, or waits for the disk or for an intercepted system call.
+// if one is running, or waits for the disk, for FUSE or for an intercepted system call.
 func (p procDirectory) describeBlockedProcesses() string {
 	var description strings.Builder
 	for _, pid := range p.listPIDs() {
@@ -93,7 +93,7 @@ func mayBeRunning(state, function string) bool {
 		return false // The process has exited.
 	}
 	isQueued := fields[0] == "S" && function == "0" && fields[wchanFlagIndex] == "1"
-	return fields[0] == "R" || fields[0] == "D" || isQueued || strings.Contains(function, "seccomp")
+	return fields[0] == "R" || fields[0] == "D" || isQueued || strings.Contains(function, "seccomp") || function == "request_wait_answer"
 }
 
 // listShellDirectories returns the working directory of each session leader but the guest.

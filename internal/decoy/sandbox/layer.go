@@ -126,7 +126,7 @@ type sharedMounts struct {
 // getSharedMounts needs HasIDRanges.
 var getSharedMounts = sync.OnceValues(func() (*sharedMounts, error) {
 	s := &sharedMounts{calls: make(chan func())}
-	go s.serveCalls()
+	startOwnThread(s.serveCalls)
 	if err := s.callInNamespace(enterNewMountNamespace); err != nil {
 		return nil, err
 	}
@@ -134,14 +134,25 @@ var getSharedMounts = sync.OnceValues(func() (*sharedMounts, error) {
 	return s, nil
 })
 
+// startOwnThread returns once run has a thread, which ends with it. That is
+// never the main thread, whose namespaces /proc/self shows.
+func startOwnThread(run func()) {
+	started := make(chan struct{})
+	go func() {
+		runtime.LockOSThread()
+		if unix.Gettid() == os.Getpid() {
+			defer runtime.UnlockOSThread()
+			startOwnThread(run)
+			close(started)
+			return
+		}
+		close(started)
+		run()
+	}()
+	<-started
+}
+
 func (s *sharedMounts) serveCalls() {
-	runtime.LockOSThread()
-	if unix.Gettid() == os.Getpid() { // /proc/self shows the namespaces of the main thread
-		defer runtime.UnlockOSThread()
-		go s.serveCalls()
-		_ = s.callInNamespace(func() error { return nil })
-		return
-	}
 	for call := range s.calls {
 		call()
 	}

@@ -68,6 +68,8 @@ type instance struct {
 	interceptor   intercept.Handler
 	procFiles     procfiles.Registration
 	imitations    imitations
+	// hasRelayedSys is false if the guest has mounted its own sysfs.
+	hasRelayedSys bool
 	// machine is that of the latest Bind.
 	machine          hardware.Machine
 	systemMountCount int
@@ -188,6 +190,7 @@ func (s *Sandbox) boot(ctx context.Context, reportExit context.CancelCauseFunc, 
 	}
 	if mounts[guest.ProcFilesMount] != nil {
 		boot.Skeleton = append(boot.Skeleton, layout.ListNetworkFiles()...)
+		s.hasRelayedSys = !boot.OwnsKernel
 	}
 	if archive != nil {
 		boot.IsRestored, boot.Skeleton, descriptors = true, removeArchivedFiles(boot.Skeleton), append(descriptors, int(archive.Fd()))

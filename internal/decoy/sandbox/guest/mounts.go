@@ -98,7 +98,7 @@ func (g *guest) buildRoot(boot control.Boot, mounts map[string]int, archive io.R
 			}
 		}
 	}
-	return g.mountSys(mounts)
+	return g.mountSys(boot, mounts)
 }
 
 // mountOverlay makes a writable overlay of boot.Layers the working directory.

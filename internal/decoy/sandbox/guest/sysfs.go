@@ -4,48 +4,55 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/decoy/sandbox/control"
 )
 
-// mountSys binds each entry of sysfs into a synthetic directory, because the owner
-// and the times of sysfs's own root are those of the host.
-func (g *guest) mountSys(mounts map[string]int) error {
+// mountSys prefers the directory of package procfiles, which relays the machine's sysfs.
+func (g *guest) mountSys(boot control.Boot, mounts map[string]int) (err error) {
+	if g.root.imageSys, err = openPath("sys"); err != nil {
+		return err
+	}
+	if _, isPrepared := mounts[ProcFilesMount]; !isPrepared || boot.OwnsKernel {
+		err = g.bindSysfsEntries(mounts)
+	} else {
+		err = errors.Join(stageProcFiles(mounts), bindProcFile("sys", "sys"))
+	}
+	for _, name := range syntheticSysNames {
+		err = errors.Join(err, g.bindSynthetic(control.SysPath+"/"+name, "sys/"+name))
+	}
+	if err != nil {
+		return fmt.Errorf("mount /sys: %w", err)
+	}
+	return g.attachSystemDirectory("system")
+}
+
+// syntheticSysNames lists the entries of /sys that package layout supplies.
+var syntheticSysNames = []string{"block", "dev"}
+
+// bindSysfsEntries binds each entry of a new sysfs into a synthetic directory, because the
+// owner and the times of sysfs's own root are those of the host.
+func (g *guest) bindSysfsEntries(mounts map[string]int) error {
 	const source = "../sysfs/"
 	// The host's root owns its files, so a write fails for lack of permission.
 	sysfs := fileSystem{"sysfs", source, "sysfs", kernelMountFlags, ""}
 	if g.singleID {
 		sysfs.flags |= unix.MS_RDONLY // as it may be on the host
 	}
-	if err := sysfs.mount(); err != nil {
-		return err
-	}
-	if err := stageProcFiles(mounts); err != nil {
-		return err
-	}
-	var err error
-	if g.root.imageSys, err = openPath("sys"); err != nil {
+	if err := errors.Join(sysfs.mount(), stageProcFiles(mounts)); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(source)
-	isSynthetic := map[string]bool{}
-	for _, entry := range entries {
-		isSynthetic[entry.Name()] = unix.Faccessat(g.root.synthetic, control.SysPath+"/"+entry.Name(), unix.F_OK, 0) == nil
-	}
 	err = errors.Join(err, g.mountSysRoot(entries, mounts))
 	for _, entry := range entries {
-		if name := entry.Name(); isSynthetic[name] {
-			err = errors.Join(err, g.bindSynthetic(control.SysPath+"/"+name, "sys/"+name))
-		} else {
+		if name := entry.Name(); !slices.Contains(syntheticSysNames, name) {
 			err = errors.Join(err, unix.Mount(source+name, "sys/"+name, "", unix.MS_BIND, ""))
 		}
 	}
-	if err != nil {
-		return fmt.Errorf("mount /sys: %w", err)
-	}
-	return g.attachSystemDirectory("system")
+	return err
 }
 
 // attachSystemDirectory covers an earlier one, because an unmount waits for all processors of the host.

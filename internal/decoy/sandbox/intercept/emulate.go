@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"path"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -88,6 +89,10 @@ func (p *process) describeFileSystem(machine hardware.Machine, hidden DiskUsage,
 	defer unix.Close(file)
 	var usage unix.Statfs_t
 	err = unix.Fstatfs(file, &usage)
+	if err == nil && usage.Type == unix.FUSE_SUPER_MAGIC && strings.HasPrefix(target, "/sys") {
+		usage.Type, usage.Bsize, usage.Frsize, usage.Namelen = unix.SYSFS_MAGIC, 4096, 4096, unix.NAME_MAX
+		return p.reportUsage(usage, arguments)
+	}
 	if err != nil || usage.Type != unix.OVERLAYFS_SUPER_MAGIC || usage.Blocks > hardware.Default.CountBlocks()/2 {
 		return continueResponse
 	}
@@ -98,6 +103,10 @@ func (p *process) describeFileSystem(machine hardware.Machine, hidden DiskUsage,
 	}
 	usage.Type, usage.Blocks, usage.Files = unix.EXT4_SUPER_MAGIC, blockCount, inodeCount
 	usage.Bfree, usage.Bavail, usage.Ffree = blockCount-usedBlockCount, blockCount-usedBlockCount-reservedBlockCount, inodeCount-usedInodeCount
+	return p.reportUsage(usage, arguments)
+}
+
+func (p *process) reportUsage(usage unix.Statfs_t, arguments [6]uint64) response {
 	p.writeMemory(int64(arguments[1]), unsafe.Slice((*byte)(unsafe.Pointer(&usage)), unsafe.Sizeof(usage)))
 	return response{}
 }

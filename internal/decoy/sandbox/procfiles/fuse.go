@@ -31,6 +31,7 @@ type fileSystem struct {
 	machineMemory           hostmodel.Memory
 	unboundView             view
 	initialCounters         map[string]string
+	sys                     *sysTree
 	sysNames                []string
 	lastHandle, lookupCount atomic.Uint64
 
@@ -46,7 +47,10 @@ func Mount(directory string) error {
 	if err != nil {
 		return err
 	}
-	if files.sysNames, err = listSysNames(); err != nil {
+	if files.sys, err = mountSysTree(); err != nil {
+		return err
+	}
+	if files.sysNames, err = listSysNames(files.sys); err != nil {
 		return err
 	}
 	device, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
@@ -89,11 +93,11 @@ func describeNode(node uint64) fuse.Attr {
 // Lookup ignores a suffix after a dot. Each sandbox uses its own, and so gets inodes
 // whose locks and inotify events reach no other.
 func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	if isDirectory(in.NodeId) {
-		return f.lookUpMountPoint(in, name, out)
+	if isSysNode(in.NodeId) {
+		return f.lookUpSysFile(in.NodeId, name, out)
 	}
 	if name, _, _ = strings.Cut(name, "."); name == sysName {
-		return f.addDirectory(sysRootBit, in.Pid, out)
+		return f.addSysRoot(in.Pid, out)
 	}
 	index := slices.Index(fileNames, name)
 	if index < 0 {
@@ -107,9 +111,8 @@ func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, o
 }
 
 func (f *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if isDirectory(in.NodeId) { // Its times change with each binding.
-		out.Attr = f.describeDirectory(in.Pid)
-		return fuse.OK
+	if isSysNode(in.NodeId) {
+		return f.getSysAttributes(&in.InHeader, out)
 	}
 	out.Attr = describeNode(in.NodeId)
 	out.SetTimeout(cacheTimeout)
@@ -127,11 +130,14 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 		return fuse.EACCES
 	}
 	out.Fh, out.OpenFlags = f.lastHandle.Add(1), fuse.FOPEN_DIRECT_IO|fuse.FOPEN_NOFLUSH
-	return fuse.OK
+	return f.checkAccess(in.NodeId, unix.R_OK)
 }
 
 // Read formats the file again at offset 0, as procfs does: top rewinds its files.
 func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	if isSysNode(in.NodeId) {
+		return f.readSysFile(in, buffer)
+	}
 	f.mutex.Lock()
 	content, exists := f.snapshots[in.Fh]
 	f.mutex.Unlock()

@@ -1,0 +1,52 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// MountNetworkDevices makes /sys show the devices of the sandbox's own network namespace, in
+// place of the idle loopback interface of package procfiles. It does not wait for the guest.
+func (s *Sandbox) MountNetworkDevices() error {
+	if !s.hasRelayedSys {
+		return nil
+	}
+	result := make(chan error, 1)
+	startOwnThread(func() {
+		err := s.enterNamespaces()
+		if err == nil {
+			err = mountNetworkDevices()
+		}
+		result <- err
+	})
+	if err := <-result; err != nil {
+		return fmt.Errorf("mount the network devices in /sys: %w", err)
+	}
+	return nil
+}
+
+// enterNamespaces gives the calling thread the sandbox's network and root.
+func (s *Sandbox) enterNamespaces() error {
+	guest, err := unix.PidfdOpen(s.process.Pid, 0)
+	if err != nil {
+		return os.NewSyscallError("pidfd_open", err)
+	}
+	defer unix.Close(guest)
+	if err := unix.Unshare(unix.CLONE_FS); err != nil {
+		return os.NewSyscallError("unshare", err)
+	}
+	return os.NewSyscallError("setns", unix.Setns(guest, unix.CLONE_NEWNET|unix.CLONE_NEWNS))
+}
+
+// mountNetworkDevices can trust its paths, since no program can change /sys. Only an
+// attached mount can be cloned, so the new sysfs lies below its own directory.
+func mountNetworkDevices() error {
+	const devices, links = "/sys/devices/virtual/net", "/sys/class/net"
+	if err := unix.Mount("sysfs", devices, "sysfs", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""); err != nil {
+		return err
+	}
+	return errors.Join(unix.Mount(devices+"/class/net", links, "", unix.MS_BIND, ""), unix.Mount(devices+"/devices/virtual/net", devices, "", unix.MS_BIND, ""))
+}
