@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -49,7 +50,7 @@ type warmPool[Slot io.Closer] struct {
 	// waiters are the speculative takers that found only the reserve, oldest first.
 	waiters []chan startResult[Slot]
 	// urgentWaiters are the takers that found no slot while their attacker waits, oldest first.
-	// startingCount is at least their number.
+	// The newest is served first: in an overload, the oldest would time out during its replay.
 	urgentWaiters []chan startResult[Slot]
 	startingCount int
 	// backlogCount counts the slots that were taken and are not yet replaced: the rate of demand
@@ -112,7 +113,7 @@ func (p *warmPool[Slot]) countMissingLocked() int {
 }
 
 func (p *warmPool[Slot]) refillLocked() {
-	concurrency := min(max(p.peakBacklogCount/2, minRefillConcurrency), maxRefillConcurrency) + len(p.urgentWaiters)
+	concurrency := min(max(p.peakBacklogCount/2, minRefillConcurrency), maxRefillConcurrency) + min(len(p.urgentWaiters), runtime.NumCPU())
 	for p.ctx.Err() == nil && p.startingCount < concurrency && p.countMissingLocked() > 0 {
 		p.startingCount++
 		p.workers.Go(p.addNewSlot)
@@ -147,8 +148,9 @@ func (p *warmPool[Slot]) addNewSlot() {
 
 func (p *warmPool[Slot]) serveWaitersLocked() {
 	for len(p.urgentWaiters) > 0 && len(p.ready) > 0 {
-		p.urgentWaiters[0] <- startResult[Slot]{slot: p.takeLocked(0)}
-		p.urgentWaiters = p.urgentWaiters[1:]
+		newestIndex := len(p.urgentWaiters) - 1
+		p.urgentWaiters[newestIndex] <- startResult[Slot]{slot: p.takeLocked(0)}
+		p.urgentWaiters = p.urgentWaiters[:newestIndex]
 	}
 	for len(p.waiters) > 0 && len(p.ready) > p.sizes.reserve {
 		waiter := p.waiters[0]

@@ -152,3 +152,35 @@ func TestEmptyPoolServesTheFirstSlotThatStarts(t *testing.T) {
 		}
 	})
 }
+
+func TestOverloadedPoolServesTakersLongBeforeTheirTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const startTime, timeout, takerCount = 100 * time.Millisecond, 5 * time.Second, 1200
+		processor := make(chan struct{}, 1)
+		pool, err := newWarmPool(poolSizes{reserve: 1}, func(context.Context) (*countedSlot, error) {
+			processor <- struct{}{}
+			time.Sleep(startTime)
+			<-processor
+			return &countedSlot{liveCount: new(atomic.Int32)}, nil
+		})
+		testenv.RequireNoError(t, err)
+		defer pool.close()
+		var promptCount atomic.Int32
+		var takers sync.WaitGroup
+		for range takerCount { // twice the capacity
+			takers.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				takeTime := time.Now()
+				if _, err := pool.take(ctx); err == nil && time.Since(takeTime) < timeout/5 {
+					promptCount.Add(1)
+				}
+			})
+			time.Sleep(startTime / 2)
+		}
+		takers.Wait()
+		if count, expected := promptCount.Load(), int32(takerCount/2*9/10); count < expected {
+			t.Errorf("%d takers got a slot within %s, expected at least %d", count, timeout/5, expected)
+		}
+	})
+}
