@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/oschwald/maxminddb-golang/v2"
 )
@@ -28,14 +29,14 @@ type Location struct {
 
 // Database joins several files, such as one of networks and one of countries. It is safe for concurrent use.
 type Database struct {
-	mutex sync.Mutex
-	files []file
+	files []*file
 }
 
 type file struct {
 	reader *maxminddb.Reader
-	// locations caches records by their offset, since many networks share one.
-	locations map[uintptr]Location
+	// locations caches a *Location by the offset of its record, since many networks share one.
+	locations   sync.Map
+	decodeCount atomic.Int64
 }
 
 // Open reads the files at paths into memory, so that an updater may rewrite them.
@@ -47,31 +48,34 @@ func Open(paths []string) (*Database, error) {
 		if err := cmp.Or(readErr, err); err != nil {
 			return nil, fmt.Errorf("open the MMDB file %s: %w", path, err)
 		}
-		d.files = append(d.files, file{reader: reader, locations: map[uintptr]Location{}})
+		d.files = append(d.files, &file{reader: reader})
 	}
 	return d, nil
 }
 
 // Locate takes each value from the first file that has it.
 func (d *Database) Locate(address netip.Addr) (merged Location) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
 	for _, current := range d.files {
 		result := current.reader.Lookup(address.Unmap())
 		if !result.Found() { // That includes an IPv6 address in a file of IPv4.
 			continue
 		}
-		found, isCached := current.locations[result.Offset()]
-		if !isCached {
-			if len(current.locations) == maxCacheSize {
-				clear(current.locations)
-			}
-			found = decodeLocation(result)
-			current.locations[result.Offset()] = found
-		}
+		found := current.loadLocation(result)
 		merged = Location{ASN: cmp.Or(merged.ASN, found.ASN), Organization: cmp.Or(merged.Organization, found.Organization), Country: cmp.Or(merged.Country, found.Country)}
 	}
 	return merged
+}
+
+func (f *file) loadLocation(result maxminddb.Result) *Location {
+	if cached, isCached := f.locations.Load(result.Offset()); isCached {
+		return cached.(*Location)
+	}
+	if f.decodeCount.Add(1)%maxCacheSize == 0 {
+		f.locations.Clear()
+	}
+	location := new(decodeLocation(result))
+	f.locations.Store(result.Offset(), location)
+	return location
 }
 
 func decodeLocation(result maxminddb.Result) Location {

@@ -86,6 +86,7 @@ func (t *transaction) saveTemplate(state *sessionState, activity Activity) {
 // Two queries serve all, since each query has a fixed cost.
 func (t *transaction) loadTemplates(campaigns []*campaignDetails) {
 	numbers := []int64{}
+	slices.SortFunc(campaigns, func(a, b *campaignDetails) int { return int(a.exampleNumber - b.exampleNumber) }) // Neighbors share pages.
 	for _, campaign := range campaigns {
 		numbers = append(numbers, campaign.exampleNumber)
 	}

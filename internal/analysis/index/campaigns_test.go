@@ -167,3 +167,21 @@ func TestVisitSpansTheProtocolsOfOneMachine(t *testing.T) {
 		t.Fatalf("the visit is %+v, expected all sessions but that of SMTP", found)
 	}
 }
+
+func TestPatternFindsLongTextsInEachBlock(t *testing.T) {
+	t.Parallel()
+	var activities []Activity
+	for number := range blockSize + 500 {
+		// The names below 10 recur in both blocks.
+		name := map[bool]int{true: number % 10, false: number}[number%3 == 0]
+		activities = append(activities, buildSession(time.Duration(number)*time.Second, "198.18.0.1", fmt.Sprint("wget http://files.example.test/directory/", name))...)
+	}
+	x := indexActivities(t, activities)
+	for _, pattern := range []string{`/7$`, `/8\d*5$`, `directory/\d+00$`} {
+		expected := slices.DeleteFunc(slices.Clone(activities), func(activity Activity) bool { return !regexp.MustCompile(pattern).MatchString(activity.Command) })
+		actual := searchIndex(t, x, "url-regex="+pattern, Page{Limit: len(activities)})
+		if len(expected) == 0 || !slices.EqualFunc(actual, expected, func(a Summary, b Activity) bool { return a.ID == b.SessionID }) {
+			t.Errorf("%q selects %d sessions, expected %d others", pattern, len(actual), len(expected))
+		}
+	}
+}

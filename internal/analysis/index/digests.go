@@ -52,7 +52,7 @@ var contentsQuery = defineLookup("contents", func(t *transaction, request conten
 // findContents returns an element for each of the hashes. It merges rows as saveDigest does.
 func (q *inquiry) findContents(request contentsRequest) map[string]storedContent {
 	contents := map[string]storedContent{}
-	for hashes := range slices.Chunk(request.Hashes, maxHashCount) {
+	for hashes := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(request.Hashes))), maxHashCount) {
 		for _, hash := range hashes {
 			contents[hash] = storedContent{Content: Content{SHA256: hash}, NameRank: math.MaxInt64}
 		}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -77,22 +78,29 @@ func (b entryBuffer) saveEntries(t *transaction) {
 
 // scanEntries calls visit for each of the sessions selected in block, in the order of their offsets.
 func (t *transaction) scanEntries(block int64, selected *memberSet, visit func(offset uint16, current entry)) {
-	const groupCount = blockSize / entryGroupSize
-	first := slices.IndexFunc(selected[:], func(word uint64) bool { return word != 0 })
-	if first < 0 {
-		return
-	}
+	// A word of a memberSet covers one group. A query costs about as much as maxGap rows.
+	const groupCount, maxGap = blockSize / entryGroupSize, 4
 	var group int
 	var encoded sql.RawBytes
-	// A word of a memberSet covers one group.
-	t.scanRows(`SELECT number - ?1, entries FROM entry_groups WHERE number >= ?1 + ?2 AND number < ?1 + ?3`,
-		[]any{block * groupCount, first, groupCount}, []any{&group, &encoded}, func() {
-			for index := range entryGroupSize {
-				if selected[group]&(1<<index) != 0 {
+	for first := 0; first < groupCount; first++ {
+		if selected[first] == 0 {
+			continue
+		}
+		last := first
+		for next := first + 1; next < groupCount && next <= last+maxGap; next++ {
+			if selected[next] != 0 {
+				last = next
+			}
+		}
+		t.scanRows(`SELECT number - ?1, entries FROM entry_groups WHERE number BETWEEN ?1 + ?2 AND ?1 + ?3`,
+			[]any{block * groupCount, first, last}, []any{&group, &encoded}, func() {
+				for word := selected[group]; word != 0; word &= word - 1 {
+					index := bits.TrailingZeros64(word)
 					visit(uint16(group*entryGroupSize+index), decodeEntry(encoded[index*entrySize:]))
 				}
-			}
-		})
+			})
+		first = last
+	}
 }
 
 // visitBlocks calls visit with the sessions that filter selects in each block of t.stripe that has any, ordered by the blocks' first sessions.

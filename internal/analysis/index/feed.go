@@ -157,7 +157,9 @@ func (t *transaction) readNewFiles(position *Position, scope record.Scope) (acti
 	// The unary plus keeps SQLite from using the index on id, which would need a sort.
 	files, lastPosition := t.scanFiles(`SELECT position, file FROM files WHERE position > ?1 AND +id >= ?2 AND (+id < ?3 OR ?3 = zeroblob(16))
 		AND NOT EXISTS (SELECT 1 FROM outdated_files AS old WHERE (old.id, old.file_number, generation) = (files.id, files.file_number, ?5) AND old.position <= ?6)
-		ORDER BY position LIMIT ?4`, position.FilePosition, scope.Start[:], scope.End[:], maxFilePageSize, position.Files.PreviousGeneration, position.Files.PreviousPosition)
+		AND (?7 OR +id IN (SELECT unhex(value) FROM json_each(?8))) ORDER BY position LIMIT ?4`,
+		position.FilePosition, scope.Start[:], scope.End[:], maxFilePageSize, position.Files.PreviousGeneration, position.Files.PreviousPosition,
+		len(scope.Members) == 0, t.encodeJSON(scope.Members))
 	isLast = len(files) < maxFilePageSize
 	activities = position.Files.listActivities(files)
 	if isLast {

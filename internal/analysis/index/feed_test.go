@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"decoysplice/internal/analysis/upload"
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/writer"
@@ -115,4 +116,22 @@ func TestSessionWhoseStartHasExpiredIsFoundWithItsMail(t *testing.T) {
 	session.sendMail("text")
 	x := openIndex(t, t.TempDir(), session.cluster.NewReader())
 	requireFeed(t, x, "command=bdat", &Position{}, "BDAT 4", "BDAT 0 LAST", "file of 4, partial false")
+}
+
+func TestNarrowedFeedReadsNoFileOfAnotherSession(t *testing.T) {
+	t.Parallel()
+	session := startMailSession(t)
+	session.sendCommand("VRFY")
+	x, files := openIndex(t, t.TempDir(), session.cluster.NewReader()), make([]upload.File, maxFilePageSize)
+	otherID := record.GetFirstSessionID(time.Now().Add(time.Minute))
+	for number := range files {
+		files[number] = upload.File{Session: otherID, Number: number, Time: time.Now(), SHA256: commonFileHash}
+	}
+	testenv.RequireNoError(t, x.runWrite(t.Context(), func(tx *transaction) { tx.saveFiles(files) }))
+	filter, _ := parseQuery("command=vrfy")
+	filter, err := x.NarrowFilter(t.Context(), filter)
+	testenv.RequireNoError(t, err)
+	if page, err := x.ReadFeed(t.Context(), filter, Position{}); err != nil || !page.IsLast || len(page.Items) != 2 {
+		t.Errorf("the page has %d items, IsLast %t and the error %v, expected the last page with 2 items", len(page.Items), page.IsLast, err)
+	}
 }

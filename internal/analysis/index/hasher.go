@@ -42,8 +42,6 @@ type hasher struct {
 	// queues holds the records that await each shard, and queuedBytes is their size.
 	queues      [shardCount][]record.Record
 	queuedBytes int
-	// wireBuffers holds the wire bytes of the queues, and those that the workers process.
-	wireBuffers [2][]byte
 	// workers own the shards while they process the previous queues.
 	workers sync.WaitGroup
 	// unsavedCount is the number of the shards' changes when the workers last finished.
@@ -128,7 +126,9 @@ func (h *hasher) readLog(ctx context.Context) error {
 	startTime := time.Now()
 	readErr := h.index.log.ReadTail(ctx, &h.cursor, record.Filter{Projection: record.ProjectUploads}, func(records []record.Record) error {
 		for _, entry := range records {
-			entry.Payload = h.copyPayload(entry)
+			if entry.Type != record.Wire {
+				entry.Payload = bytes.Clone(entry.Payload)
+			}
 			h.queueRecord(entry)
 		}
 		h.index.addProgress(len(records))
@@ -174,20 +174,11 @@ func getShardIndex(id record.SessionID) byte { return id[len(id)-1] % shardCount
 
 func (h *hasher) findShard(id record.SessionID) *hashShard { return h.shards[getShardIndex(id)] }
 
-// copyPayload spares the garbage collector the wire bytes, which are nearly all of an upload.
-func (h *hasher) copyPayload(entry record.Record) []byte {
-	if entry.Type != record.Wire {
-		return bytes.Clone(entry.Payload)
-	}
-	if buffer := h.wireBuffers[0]; cap(buffer)-len(buffer) < len(entry.Payload) { // The queues keep the old one.
-		h.wireBuffers[0] = make([]byte, 0, min(4*cap(buffer), maxQueuedBytes)+len(entry.Payload))
-	}
-	start := len(h.wireBuffers[0])
-	h.wireBuffers[0] = append(h.wireBuffers[0], entry.Payload...)
-	return slices.Clip(h.wireBuffers[0][start:])
-}
-
+// queueRecord keeps the payload of entry, or a copy if that is of type record.Wire.
 func (h *hasher) queueRecord(entry record.Record) {
+	if entry.Type == record.Wire {
+		entry.Payload = copyWire(entry.Payload)
+	}
 	index := getShardIndex(entry.Session)
 	h.queues[index] = append(h.queues[index], entry)
 	if h.queuedBytes += recordOverhead + len(entry.Payload); h.queuedBytes >= maxQueuedBytes {
@@ -199,7 +190,6 @@ func (h *hasher) queueRecord(entry record.Record) {
 func (h *hasher) startWorkers() {
 	h.workers.Wait()
 	h.unsavedCount, h.queuedBytes = 0, 0
-	h.wireBuffers[0], h.wireBuffers[1] = h.wireBuffers[1][:0], h.wireBuffers[0]
 	for index, queue := range h.queues {
 		shard := h.shards[index]
 		h.unsavedCount += len(shard.files) + len(shard.openChanges)

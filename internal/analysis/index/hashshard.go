@@ -1,7 +1,6 @@
 package index
 
 import (
-	"bytes"
 	"time"
 
 	"decoysplice/internal/analysis/upload"
@@ -99,7 +98,7 @@ func (h *hashShard) openStream(id record.SessionID) *stream {
 	return s
 }
 
-// addRecord may keep the payload of entry, unless that is of type record.Wire.
+// addRecord takes ownership of the payload of entry. That of a record.Wire is from copyWire.
 func (h *hashShard) addRecord(entry record.Record) {
 	s := h.streams[entry.Session]
 	startsUpload := (s == nil || !s.hasUpload) && (h.idleUploads[entry.Session] || upload.IsCandidate(entry))
@@ -135,9 +134,6 @@ func (h *hashShard) addRecord(entry record.Record) {
 		if len(s.reordered) == 0 {
 			s.progressTime = entry.Time
 		}
-		if entry.Type == record.Wire {
-			entry.Payload = bytes.Clone(entry.Payload)
-		}
 		s.reordered[entry.Sequence] = entry
 		h.bufferedBytes += recordOverhead + len(entry.Payload)
 	}
@@ -157,6 +153,8 @@ func (h *hashShard) advanceStream(s *stream, entry record.Record) {
 		}
 		if s.extractor.AddRecord(resolved); entry.Type == record.InputReference {
 			h.inputBuffer = resolved.Payload
+		} else if entry.Type == record.Wire {
+			releaseWire(entry.Payload)
 		}
 		s.hasSkippedGap = s.hasSkippedGap || entry.Sequence > s.lastSequence+1
 		s.lastSequence, s.progressTime = entry.Sequence, entry.Time

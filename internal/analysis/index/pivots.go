@@ -150,23 +150,13 @@ func (x *Index) loadGeography() (*geography.Database, error) {
 
 // locateSource is not stored in the index, so that a newer file needs no rebuild.
 func (t *transaction) locateSource(source [16]byte) geography.Location {
-	const maxCacheSize = 1 << 19
-	location := t.locations[source]
-	if location == nil {
-		if t.err != nil {
-			return geography.Location{}
-		}
-		database, err := t.index.loadGeography()
-		if !t.checkError(err) {
-			return geography.Location{}
-		}
-		if len(t.locations)%maxCacheSize == 0 {
-			t.locations = map[[16]byte]*geography.Location{}
-		}
-		location = new(database.Locate(decodeSource(source)))
-		t.locations[source] = location
+	if t.geography == nil && t.err == nil {
+		t.geography, t.err = t.index.loadGeography()
 	}
-	return *location
+	if t.geography == nil {
+		return geography.Location{}
+	}
+	return t.geography.Locate(decodeSource(source))
 }
 
 func getASN(location geography.Location) Pivot {
@@ -193,8 +183,12 @@ func matchLocation(parseValue func(string) (string, error), getValue func(geogra
 
 func scanLocationField(getValue func(geography.Location) Pivot) fieldScanner {
 	return func(m *matcher, block int64, selected *memberSet, addCount func(fieldValue, int)) {
+		counts := map[Pivot]int{}
 		for source, count := range m.transaction.countSources(block, selected) {
-			if value := getValue(m.transaction.locateSource(source)); value.Value != "" {
+			counts[getValue(m.transaction.locateSource(source))] += count
+		}
+		for value, count := range counts {
+			if value.Value != "" {
 				addCount(fieldValue{text: value.Value}, count)
 				m.transaction.labels[value.Value] = value.Label
 			}

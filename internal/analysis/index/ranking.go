@@ -72,7 +72,11 @@ func (v RankedValue) getKey() fieldValue { return fieldValue{text: v.Value, isDi
 // each stripe has counted whole, and a second round counts the others that can lead. If a value that
 // no stripe has listed could lead too, all values are counted by their hashes.
 func (q *inquiry) rankValues(request tallyRequest) Ranking {
-	sum := sumTallies(tallyQuery.ask(q, request))
+	query := tallyQuery
+	if request.Field == visitField {
+		query = visitsQuery
+	}
+	sum := sumTallies(query.ask(q, request))
 	values := mergeCounts([]RankedValue{}, sum.counts, request.Limit)
 	var minCount int
 	if request.Limit > 0 && len(values) == request.Limit {
@@ -136,14 +140,15 @@ func mergeCounts(values []RankedValue, counts map[fieldValue]int, limit int) []R
 		slices.SortFunc(values, compareRanks)
 		values = values[:min(len(values), limit)]
 	}
-	var minCount int
+	var last RankedValue
 	for value, count := range counts {
-		if count < minCount {
+		ranked := RankedValue{Value: value.text, IsDigest: value.isDigest, SessionCount: count}
+		if last.SessionCount > 0 && compareRanks(ranked, last) > 0 {
 			continue
 		}
-		if values = append(values, RankedValue{Value: value.text, IsDigest: value.isDigest, SessionCount: count}); limit > 0 && len(values) > 2*limit {
+		if values = append(values, ranked); limit > 0 && len(values) > 2*limit {
 			sortValues()
-			minCount = values[limit-1].SessionCount
+			last = values[limit-1]
 		}
 	}
 	sortValues()

@@ -77,18 +77,17 @@ func matchPattern(kind termKind) func(*Filter, string) error {
 		if kind == termRule {
 			f.ruleTests = append(f.ruleTests, func(name string) bool { return expression.MatchString(name) })
 		}
-		f.addSelector(func(t *transaction, block int64, candidates *memberSet) (members memberSet) {
-			t.scanPostings(block, kind, func(stored, encoded []byte) {
-				if candidates.countEncoded(encoded) == 0 {
-					return
-				}
-				value, _ := decodeText(stored)
-				if value = t.resolveDigest(value); !value.isDigest && expression.MatchString(value.text) {
-					members.addEncoded(encoded)
-				}
-			})
-			return members
-		})
+		f.selectors = append(f.selectors, selector{bind: func(t *transaction) memberFinder {
+			texts := textTester{transaction: t, isMatch: expression.MatchString, results: map[textDigest]bool{}}
+			return func(block int64, candidates *memberSet) (members memberSet) {
+				t.scanPostings(block, kind, func(stored, encoded []byte) {
+					if candidates.countEncoded(encoded) > 0 && texts.testValue(block, stored) {
+						members.addEncoded(encoded)
+					}
+				})
+				return members
+			}
+		}})
 		return err
 	}
 }

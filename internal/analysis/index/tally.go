@@ -31,11 +31,7 @@ type tally struct {
 }
 
 var tallyQuery = defineScan("tally", func(t *transaction, request tallyRequest) tally {
-	switch {
-	case request.Field == visitField: // No two stripes have the same visit.
-		ranking := t.rankVisits(request.Filter, request.Limit)
-		return tally{SessionCount: ranking.SessionCount, Values: ranking.Values}
-	case len(request.Candidates) > 0:
+	if len(request.Candidates) > 0 {
 		return t.tallyCandidates(request)
 	}
 	return t.tallyLeaders(request)

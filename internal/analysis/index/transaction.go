@@ -42,8 +42,8 @@ type transaction struct {
 	labels map[string]string
 	// blockCommands is reused for each block of a ranking.
 	blockCommands offsetLists
-	// locations caches the results of locateSource.
-	locations map[[16]byte]*geography.Location
+	// geography is the result of loadGeography, once locateSource has needed it.
+	geography *geography.Database
 	// readProcessed returns the activities of sessions that earlier transactions have received.
 	readProcessed func([]record.SessionID) ([]Activity, error)
 }

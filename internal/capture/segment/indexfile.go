@@ -91,21 +91,39 @@ func (x *Index) decodeBody(body []byte, scope record.Scope) error {
 	return nil
 }
 
-// decodeSessions takes pairs of the form "ID":MASK, separated by commas.
+// decodeSessions takes pairs of the form "ID":MASK in ascending order, separated by commas. It bisects
+// list, and skips the parts that are outside scope.
 func decodeSessions(list []byte, scope record.Scope, masks map[record.SessionID]uint32) (isValid bool) {
-	const idEnd = len(`"`) + 2*len(record.SessionID{})
-	for len(list) > idEnd+len(`":`) {
-		var id record.SessionID
-		var digits []byte
-		_, idErr := hex.Decode(id[:], list[1:idEnd])
-		digits, list, _ = bytes.Cut(list[idEnd+len(`":`):], []byte(","))
-		mask, err := strconv.ParseUint(string(digits), 10, 32)
-		if idErr != nil || err != nil {
+	const minBisectedSize = 512
+	if len(list) >= minBisectedSize && !scope.IsZero() {
+		first, _, isFirstValid := decodePair(list[:max(bytes.IndexByte(list, ','), 0)])
+		last, _, isLastValid := decodePair(list[bytes.LastIndexByte(list, ',')+1:])
+		if isValid = isFirstValid && isLastValid; !isValid || !scope.OverlapsRange(first, last) {
+			return isValid
+		}
+		middle := bytes.LastIndexByte(list[:len(list)/2], ',')
+		return middle >= 0 && decodeSessions(list[:middle], scope, masks) && decodeSessions(list[middle+1:], scope, masks)
+	}
+	for len(list) > 0 {
+		var pair []byte
+		pair, list, _ = bytes.Cut(list, []byte(","))
+		id, mask, isValid := decodePair(pair)
+		if !isValid {
 			return false
 		}
 		if scope.Contains(id) {
-			masks[id] = uint32(mask)
+			masks[id] = mask
 		}
 	}
-	return len(list) == 0
+	return true
+}
+
+func decodePair(pair []byte) (id record.SessionID, mask uint32, isValid bool) {
+	const idEnd = len(`"`) + 2*len(id)
+	if len(pair) <= idEnd+len(`":`) {
+		return id, 0, false
+	}
+	_, idErr := hex.Decode(id[:], pair[1:idEnd])
+	parsed, err := strconv.ParseUint(string(pair[idEnd+len(`":`):]), 10, 32)
+	return id, uint32(parsed), idErr == nil && err == nil
 }

@@ -1,6 +1,9 @@
 package segment
 
 import (
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/fstest"
 
@@ -31,6 +34,28 @@ func TestIndexFileKeepsTheSelectedSessions(t *testing.T) {
 		}
 		if difference := cmp.Diff(test.expected, actual); difference != "" || loaded.ArchiveDirectory != index.ArchiveDirectory {
 			t.Errorf("filter %+v: archive directory %q; sessions differ:\n%s", test.filter, loaded.ArchiveDirectory, difference)
+		}
+	}
+}
+
+func TestLongListOfSessionsIsSearched(t *testing.T) {
+	random, all := rand.New(rand.NewPCG(1, 2)), map[record.SessionID]uint32{}
+	for range 3000 {
+		all[record.SessionID{byte(random.Uint32()), byte(random.Uint32()), 15: byte(random.Uint32())}] = random.Uint32() >> random.IntN(32)
+	}
+	ids, index := slices.SortedFunc(maps.Keys(all), record.SessionID.Compare), Index{Extents: []Extent{{Sessions: all}}}
+	directory := fstest.MapFS{testID.IndexFileName(): {Data: index.Encode()}}
+	scopes := []record.Scope{{Members: ids}, {Start: ids[700], End: ids[2900]}, {Members: []record.SessionID{{0x80, 7: 1}}}}
+	for position := range ids[:len(ids)/2] {
+		scopes = append(scopes, record.Scope{Members: []record.SessionID{ids[position], ids[len(ids)-1-position]}})
+	}
+	for _, scope := range scopes {
+		expected := maps.Clone(all)
+		maps.DeleteFunc(expected, func(id record.SessionID, _ uint32) bool { return !scope.Contains(id) })
+		loaded, err := LoadPartialIndex(directory, testID, record.Filter{Scope: scope})
+		testenv.RequireNoError(t, err)
+		if actual := loaded.Extents[0].Sessions; !maps.Equal(actual, expected) {
+			t.Fatalf("scope %+v gives the sessions %v, expected %v", scope, actual, expected)
 		}
 	}
 }

@@ -85,7 +85,7 @@ func Scan(ctx context.Context, source Source, id ID, index *Index, query Query, 
 			}
 		}
 	}
-	if index != nil && len(query.Sessions) > 0 && len(selected) > 1 {
+	if index != nil && len(query.Sessions)+len(query.Scope.Members) > 0 && len(selected) > 1 {
 		if err := scanConcurrently(ctx, source, id, selected, query, visitor, &covered); err != nil {
 			return false, err
 		}
