@@ -87,7 +87,7 @@ func (a *analysis) recordSessions(t *testing.T) {
 	a.digestsByMethod["stdin"] = digest
 }
 
-func decodeLines[T any](t *testing.T, output []byte) (values []T) {
+func decodeLines[T any](t testing.TB, output []byte) (values []T) {
 	t.Helper()
 	for line := range bytes.Lines(output) {
 		var value T

@@ -122,7 +122,7 @@ func checkTransfer(g *target, master, program string) {
 	g.expectSession("full", "committed")
 }
 
-func readFile(t *testing.T, path string) []byte {
+func readFile(t testing.TB, path string) []byte {
 	t.Helper()
 	content, err := os.ReadFile(path)
 	if err != nil {

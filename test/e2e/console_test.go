@@ -60,14 +60,16 @@ type browser struct {
 	ctx context.Context
 }
 
-func startBrowser(t *testing.T) browser {
+func startBrowser(t *testing.T) browser { return browser{t: t, ctx: startChromium(t)} }
+
+func startChromium(t testing.TB) context.Context {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(testenv.RequireProgram(t, "chromium")), chromedp.NoSandbox, chromedp.IgnoreCertErrors,
 		chromedp.WindowSize(1440, 1000), chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
 	ctx, stopProcess := chromedp.NewExecAllocator(t.Context(), options...)
 	t.Cleanup(stopProcess)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	t.Cleanup(closeTab)
-	return browser{t: t, ctx: ctx}
+	return ctx
 }
 
 func (b browser) runSteps(steps ...chromedp.Action[chromedp.Void]) {

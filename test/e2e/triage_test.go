@@ -74,7 +74,7 @@ func TestTriage(t *testing.T) {
 	t.Run("alert", r.checkAlert)
 }
 
-func writeGeography(t *testing.T, path string) {
+func writeGeography(t testing.TB, path string) {
 	tree, err := mmdbwriter.New(mmdbwriter.Options{IncludeReservedNetworks: true})
 	testenv.RequireNoError(t, err)
 	for number, prefix := range []string{"198.18.0.0/17", "198.18.200.0/24"} {
