@@ -36,8 +36,6 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 |---|---|---|
 | [access-1](bugs/access-1.md) | erased controllers accept a revoked operator until a node polls |  |
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
-| [cell-erased](bugs/cell-erased.md) | the loss of all disks of a cell can go unreported |  |
-| [cell-move-files](bugs/cell-move-files.md) | a visit's files stay with its former owners |  |
 | [failover-times-2](bugs/failover-times-2.md) | the loss of a slot changes file times |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
@@ -53,6 +51,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [quota-1](bugs/quota-1.md) | concurrent uploads pass their source's bound |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
 | [services-1](bugs/services-1.md) | the start of a database shows in `ps` |  |
+| [single-agent-1](bugs/single-agent-1.md) | an erased single agent passes for a new deployment |  |
 | [slot-start-1](bugs/slot-start-1.md) | handoffs time out while the kernel's network lock is contended |  |
 | [spec-19](bugs/spec-19.md) | the overlay cannot rename a directory of the image |  |
 | [paused-handshake](bugs/paused-handshake.md) | a connection without a login waits for its paused proxy |  |
@@ -141,6 +140,8 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [capture-14](bugs/capture-14.md) | the lost end of a session was not marked |  |
 | [capture-15](bugs/capture-15.md) | a second `capture retire` stopped all replies (also operator-20) | operator-20 |
 | [capture-16](bugs/capture-16.md) | archived records counted as lost |  |
+| [cell-erased](bugs/cell-erased.md) | the loss of all disks of a cell can go unreported |  |
+| [cell-move-files](bugs/cell-move-files.md) | a visit's files stay with its former owners |  |
 | [cell-stale-proxy](bugs/cell-stale-proxy.md) | a restarted proxy asks the owners of before a change |  |
 | [channels-1](bugs/channels-1.md) | a risky multi-line command on stdin delivers its giveaway |  |
 | [channels-2](bugs/channels-2.md) | PostgreSQL's Flush stalls a vote, and the rows then escape it |  |

@@ -114,12 +114,11 @@ every holder of a blob lost its disk between the sync and the first acceptance o
 | Only the model waits for the commit before the next loss | It would hide a loss under the documented procedure |
 
 The model's wait before the next disk loss now also requires two copies of each proposed blob.
-If the second holder syncs only after the round that followed the first one's loss, the blob has one copy until the round 5 s later.
-`visit_owner_recovering` covers records, and not the copies of blobs.
+A blob whose second holder synced only after that round, and the gauge, were [fixed later](visit-moves.md#copies).
 
 With the repair of pending blobs, the variant passed 5,382 seeds without that change of the model.
 It then found [another loss](ci.md#rare-failures), by a member with an outdated inventory. A proxy that has not heard of the new agents
-for as long can still cause that one, if the former inventory is a single agent and that loses its disk.
+for as long can [still cause that one](bugs/single-agent-1.md), if the former inventory is a single agent and that loses its disk.
 
 After both fixes, a build with tracing passed 45,673 further seeds of `TestModel`, 20,796 of the variant and 8,207 of `TestModelOfCellTransfer`.
 Both tests also passed 100 of 100 runs with their default seeds.

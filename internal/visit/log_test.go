@@ -430,3 +430,31 @@ func TestArchiveReplacesTheLogUnlessACommandIntervenes(t *testing.T) {
 		}
 	})
 }
+
+// Each member is told all that the source has left, and the owners accept what an emulator has applied.
+func TestKnownIssueOfConcurrentUploadsBeyondTheirSourcesBound(t *testing.T) {
+	runOnCluster(t, threeAgents, func(t *testing.T, c *modelCluster) {
+		const sourceLimit, size = 1 << 20, 700 << 10
+		for _, d := range c.listOwners() {
+			d.SetLimits(config.VisitStorage{VisitMiB: 1, SourceMiB: 1, NodeMiB: 64})
+		}
+		var members []*Member
+		for _, protocolName := range []string{"ssh", "modbus"} {
+			binding := newBinding(0)
+			binding.Protocol = protocolName
+			m, _ := c.enterVisit(t, binding)
+			defer leaveVisit(m)
+			members = append(members, m)
+		}
+		var grantedSize, confirmedSize uint64
+		for _, m := range members {
+			grantedSize += m.GetStatus().RemainingBytes
+		}
+		for _, m := range members {
+			confirmedSize += size * commitDeltas(t, m, size).AppendedVersion
+		}
+		if grantedSize <= sourceLimit || confirmedSize <= sourceLimit {
+			t.Errorf("%d bytes were granted and %d confirmed, so quota-1 no longer passes the bound of %d", grantedSize, confirmedSize, sourceLimit)
+		}
+	})
+}

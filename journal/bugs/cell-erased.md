@@ -1,6 +1,6 @@
 # cell-erased: the loss of all disks of a cell can go unreported
 
-State: open
+State: fixed
 
 - **Found by:** a model, in the [fault check of cells](../fault-check-of-cells.md).
 - **Reproduction:** `lab up --cells 2 --indexers 2 --full 6`. Run 20 sessions on emulators, then `erase-disk` and `restart` for every node of cell-2.
@@ -8,5 +8,9 @@ State: open
 - **Cause:** only a cell's own manifests and its running writers know its batches. Nothing outside the cell records that it had a log.
 - **Extent:** the records cannot be saved, but their loss should be reported. It was, in a lab whose shared agents had logged programs and files in that cell and kept running.
   A deployment with one cell has the [same limit](../../docs/storage.md#failures).
-- **Not built:** the controllers, or the capture nodes of another cell, keep an identifier of each cell's log, and a cell without it reports a loss until `capture accept-loss`.
-- **Test:** none.
+- **Fix:** every 2 s, each capture node leaves a receipt with up to 16 ranges of its newest batches at two nodes of other cells. It fetches its receipts before its first audit and before it replaces them,
+  and expects those batches like any others. A read of directories does the same. That also detects a rollback of all disks.
+- **Rejected:** an identifier of each log on the controllers, which misses a rollback and puts them on the path of a restart; and whole manifests in another cell, which would have to follow every release.
+- **Cost:** a restarted node waits once for up to 3 s for a silent keeper before it catches up. The reported count of batches is only that of the receipts.
+- **Limit:** as within a cell, the names need a few seconds to reach another disk.
+- **Test:** `TestLossOfAllDisksOfACellIsReportedUntilAccepted`, `TestRollbackOfAllDisksOfACellIsReported` and `TestReceiptsReportNoLossOfOneDiskOrOfARemovedCell`.

@@ -1,6 +1,6 @@
 # cell-move-files: a visit's files stay with its former owners
 
-State: open for the second trigger
+State: fixed
 
 - **Found by:** a model, in the [fault check of cells](../fault-check-of-cells.md).
 - **Reproduction:** `lab up --cells 3 --full 6 --return-ttl 20s`. Kill proxy-1, proxy-4 and proxy-7, one in each cell. Thirty sources write 10 kB on emulators.
@@ -13,5 +13,5 @@ State: open for the second trigger
   proxies that returned after 30 s still copied the files. By the code, adding a cell or agents has the same gap.
 - **Fix of the first trigger:** every proxy repairs all groups during a move, each 2 s later than the one before. The reproduction then had 240 right reads of 240.
   Until the former inventory expires, each proxy watches all owners. That cost was not measured.
-- **Not built:** a member copies the blobs that its new owners lack before it drops the former ones, or the former inventory lasts until a repair reports that all have moved. That removes both.
-- **Test:** `TestAnyProxyMovesTheBlobsOfADrainedCell`. The second trigger has none.
+- **Fix of the second:** it had [three causes](../visit-moves.md).
+- **Test:** `TestAnyProxyMovesTheBlobsOfADrainedCell` and `TestModelOfLongOutage`.

@@ -11,5 +11,5 @@ State: fixed
   What becomes of a write on the empty machine was not checked.
 - **Fix:** a probe carries the version that the switch has had for 10 s, or its first one, and a proxy behind that is not ready. All 348 reads after the restart were then right.
   The alternative, to allow no lag until a proxy has once been level with a switch, misses a long pause.
-- **Remains, by the code:** the same 10 s, if every switch has missed the change too and then reaches the controllers before the proxy does.
-- **Test:** `TestVersionIsRequiredAfterTheLagTimeout` and `TestProxyBehindTheSwitchesTakesNoFlows`.
+- **Second fix:** the same 10 s remained if every switch had missed the change too. The owners now [refuse such a proxy](../visit-moves.md#proxies-that-have-missed-a-change).
+- **Test:** `TestVersionIsRequiredAfterTheLagTimeout`, `TestProxyBehindTheSwitchesTakesNoFlows` and `TestProxyThatHasMissedADrainGetsNoEmptyMachine`.
