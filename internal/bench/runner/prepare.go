@@ -88,7 +88,7 @@ func Prepare(ctx context.Context, directory, workloadPath string, settings histo
 	}
 	options.CheapCounts, options.FullCount, options.FullSessionLimit = w.Decoys.Cheap, w.Decoys.Full, w.Decoys.FullSessionLimit
 	options.Rules, options.Sessions.DisablePacing, options.Sessions.FollowerDebt = encodedRules, !settings.Pacing, settings.FollowerDebt
-	options.AllServices, options.Variety = w.Decoys.AllServices, w.Decoys.Variety
+	options.AllServices, options.Variety, options.AllPorts = w.Decoys.AllServices, w.Decoys.Variety, w.Decoys.AllPorts
 	options.ReturnTTL = workload.ConvertSeconds(w.ReturnTTLSeconds)
 	options.StandIn = lab.StandIn{InjectFile: filepath.Join(directory, injectFileName), JournalDirectory: filepath.Join(directory, journalDirectoryName)}
 	return lab.Generate(ctx, options)

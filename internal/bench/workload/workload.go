@@ -128,6 +128,8 @@ type Decoys struct {
 	AllServices bool `yaml:"all_services"`
 	// Variety gives each address its own hardware, users and bait.
 	Variety bool `yaml:"variety"`
+	// AllPorts makes every other port of an address raw.
+	AllPorts bool `yaml:"all_ports"`
 }
 
 // Rules holds the patterns that the front door and the checker each compile.
