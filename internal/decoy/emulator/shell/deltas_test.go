@@ -100,6 +100,26 @@ func TestLargeFileStreamsAndIsRestoredWithoutPayload(t *testing.T) {
 	}
 }
 
+func TestReadPastTheRestoredPrefixIsUnsupported(t *testing.T) {
+	first := openEmulatorLogin(t, "root")
+	uploadFile(first.Client, "/tmp/f", 3)
+	deltas := first.hangUp()
+	for index, message := range deltas {
+		delta, err := protocol.DecodeDelta(message.Data)
+		testenv.RequireNoError(t, err)
+		deltas[index] = protocol.NewDelta(protocol.Delta{Operations: delta.Operations})
+	}
+	second := openEmulatorLogin(t, "root", deltas...)
+	second.StartSFTP()
+	second.RequestSFTP(encodeRequest(sftpOpen, "/tmp/f", readFlags, 0))
+	if second.RequestSFTP(encodeRequest(sftpRead, firstHandle, int64(0), 100)).Has(protocol.Unsupported) {
+		t.Error("a read of the first 100 bytes is unsupported")
+	}
+	if !second.RequestSFTP(encodeRequest(sftpRead, firstHandle, int64(0), 255<<10)).Has(protocol.Unsupported) {
+		t.Error("the emulator answered a read of the whole file, of which it has only a prefix")
+	}
+}
+
 func TestSilentUploadIsReportedInBoundedDeltas(t *testing.T) {
 	const blockCount = 8
 	first := openEmulatorLogin(t, "root")

@@ -108,6 +108,8 @@ func (f *File) ReadAt(offset int64, size int) (text.Text, error) {
 	case offset >= stored.getStoredSize():
 		f.fileSystem.environment.MarkUnsupported()
 		return text.Text{}, syscall.EIO
+	case min(offset+int64(size), f.Node.Size) > stored.getStoredSize(): // The real read is not short.
+		f.fileSystem.environment.MarkUnsupported()
 	}
 	return stored.readRange(offset, offset+int64(size)), nil
 }
@@ -118,6 +120,8 @@ func (f *File) Read() (text.Text, error) {
 	if stored := f.Node.content; stored != nil {
 		if index := stored.findChunk(f.offset + readSize - 1); index < len(stored.chunks) {
 			size = int(stored.chunks[index].getEnd() - f.offset)
+		} else if remainingSize := stored.getStoredSize() - f.offset; remainingSize > 0 {
+			size = int(remainingSize)
 		}
 	}
 	data, err := f.ReadAt(f.offset, size)
