@@ -33,6 +33,9 @@ const (
 	minimumDepartureRate = 2
 	// guaranteedCores is the CPU use up to which the proxy is not the cause of a congestion.
 	guaranteedCores = 0.25
+	// stallDelayLimit is the median delay that counts as Congested at any CPU use. A starved proxy, or one that waits
+	// for saturated nodes, uses little, and the sessions that it admitted would time out.
+	stallDelayLimit = 250 * time.Millisecond
 	// rateDecay is the weight that a measured rate keeps after each interval.
 	rateDecay = 0.9
 )
@@ -43,6 +46,7 @@ var ErrOverloaded = errors.New("the proxy is overloaded")
 // Controller is safe for concurrent use. Its zero value admits everything until Start.
 type Controller struct {
 	opens, logWaits gauge
+	stalls          gauge
 	saturation      saturationGauge
 	level           atomic.Int32
 	isOverloaded    atomic.Bool
@@ -81,6 +85,7 @@ func (c *Controller) Start(ctx context.Context, processorCount int, readCPUTime 
 // so this measures the queues of proxy, agent and decoy host.
 func (c *Controller) ObserveOpen(decoyName string, latency time.Duration) {
 	c.opens.addSample(latency, openDelayLimit)
+	c.stalls.addSample(latency, stallDelayLimit)
 	c.saturation.addOpen(decoyName, latency)
 }
 
@@ -90,6 +95,7 @@ func (c *Controller) ObserveCPULoad(percent int) { c.saturation.cpuPercent.Store
 // ObserveLogWait takes the time for which a reply has waited for the capture log.
 func (c *Controller) ObserveLogWait(latency time.Duration) {
 	c.logWaits.addSample(latency, logDelayLimit)
+	c.stalls.addSample(latency, stallDelayLimit)
 }
 
 // GetLevel takes no lock.
@@ -130,16 +136,16 @@ func (c *Controller) spendCreditLocked() {
 }
 
 func (c *Controller) finishInterval(usedCores float64) {
-	level := max(c.opens.computeLevel(), c.logWaits.computeLevel())
+	level, stallLevel := max(c.opens.computeLevel(), c.logWaits.computeLevel()), c.stalls.computeLevel()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.usedCores = rateDecay*c.usedCores + (1-rateDecay)*usedCores
 	c.departureRate = rateDecay*c.departureRate + (1-rateDecay)*float64(c.departureCount.Swap(0))
-	if c.usedCores < guaranteedCores {
+	if c.usedCores < guaranteedCores && stallLevel < Congested {
 		level = Normal
 	}
 	c.level.Store(int32(level))
-	c.adjustGainLocked(max(level, c.saturation.finishInterval(c.usedCores)))
+	c.adjustGainLocked(max(level, stallLevel, c.saturation.finishInterval(c.usedCores)))
 	c.allowance = min(rampFactor*c.allowance, max(2*float64(c.admittedCount), c.quietAllowance))
 	if c.gain > 0 {
 		c.allowance = c.gain * max(c.departureRate, minimumDepartureRate)

@@ -92,6 +92,20 @@ func TestProxyThatUsesLittleCPUDelaysNothingOnABusyMachine(t *testing.T) {
 	}
 }
 
+func TestStarvedProxyLimitsAdmission(t *testing.T) {
+	var c Controller
+	c.ObserveLogWait(time.Millisecond)
+	for range 5 * time.Second / interval {
+		for range 10 {
+			c.ObserveLogWait(time.Second)
+		}
+		c.finishInterval(guaranteedCores / 2)
+	}
+	if c.gain == 0 || c.GetLevel() != Congested {
+		t.Errorf("the gain is %.2f at level %d, expected a limit at Congested", c.gain, c.GetLevel())
+	}
+}
+
 func TestLevelNeedsManySlowSamplesAndFallsByItself(t *testing.T) {
 	var g gauge
 	observe := func(count int, latency time.Duration, expected Level) {
