@@ -4,6 +4,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"sort"
@@ -24,10 +25,12 @@ type queue struct {
 
 	mutex        sync.Mutex
 	runningCount int
-	// virtualTime is the highest one with which a task has started to run.
+	// virtualTime is the lowest one of the waiting tasks at the latest grant.
 	virtualTime time.Duration
 	// waiting is ordered by virtual time, and then by arrival.
 	waiting []*Task
+	// requestCount and grantCount number the requests for permits, and the grants.
+	requestCount, grantCount uint64
 }
 
 // With the extra permit, one task that cannot yield delays no other.
@@ -40,6 +43,8 @@ type Task struct {
 	timer     *time.Timer
 	startTime time.Time
 	isWaiting atomic.Bool
+	// requestIndex is the queue's requestCount at the latest request.
+	requestIndex uint64
 	// virtualTime rises by the task's run time. An idle task saves no credit.
 	virtualTime time.Duration
 }
@@ -72,7 +77,8 @@ func (t *Task) IsWaiting() bool { return t.isWaiting.Load() }
 func (t *Task) acquirePermit() {
 	q := t.queue
 	q.mutex.Lock()
-	t.virtualTime = max(t.virtualTime, q.virtualTime)
+	q.requestCount++
+	t.virtualTime, t.requestIndex = max(t.virtualTime, q.virtualTime), q.requestCount
 	t.isWaiting.Store(true)
 	index := sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].virtualTime > t.virtualTime })
 	q.waiting = slices.Insert(q.waiting, index, t)
@@ -100,11 +106,16 @@ func (q *queue) freePermit() {
 	q.grantPermitsLocked()
 }
 
+// grantPermitsLocked gives every second permit to the longest waiter. New tasks do not advance
+// virtualTime, so a steady stream of them would precede every task that has already run.
 func (q *queue) grantPermitsLocked() {
 	for len(q.waiting) > 0 && q.runningCount < q.getPermitCount() {
 		next := q.waiting[0]
-		q.waiting = slices.Delete(q.waiting, 0, 1)
-		q.runningCount, q.virtualTime = q.runningCount+1, next.virtualTime
+		q.runningCount, q.grantCount, q.virtualTime = q.runningCount+1, q.grantCount+1, next.virtualTime
+		if q.grantCount%2 == 0 {
+			next = slices.MinFunc(q.waiting, func(a, b *Task) int { return cmp.Compare(a.requestIndex, b.requestIndex) })
+		}
+		q.waiting = slices.DeleteFunc(q.waiting, func(other *Task) bool { return other == next })
 		next.isWaiting.Store(false)
 		next.granted <- struct{}{}
 	}

@@ -55,3 +55,24 @@ func TestHungTaskLosesItsPermit(t *testing.T) {
 		}
 	})
 }
+
+func TestNewTasksDoNotStarveAnEarlierOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount, duration = 4, 20 * time.Second
+		q, endTime := newSerialQueue(), time.Now().Add(duration)
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		for range clientCount {
+			clients.Go(func() {
+				for time.Now().Before(endTime) {
+					q.newTask().RunWork(func() { time.Sleep(quantum) })
+				}
+			})
+		}
+		upload := q.newTask()
+		upload.RunWork(func() { time.Sleep(quantum) })
+		if waitTime, limit := measureWait(upload), 2*(clientCount+1)*quantum; waitTime > limit {
+			t.Errorf("the task waited for %s, expected at most %s", waitTime, limit)
+		}
+	})
+}
