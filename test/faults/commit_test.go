@@ -92,6 +92,37 @@ func TestNoEffectPrecedesItsCommit(t *testing.T) {
 	c.checkHistories(clients...)
 }
 
+// The standby gets each commit, and the owner no confirmation.
+func TestRepliesAreCommittedBehindUnconfirmedCommits(t *testing.T) {
+	t.Parallel()
+	c := startWithFailpoints(t, labtest.BuildWithFailpoints(t), lab.Options{Sessions: synchronousStandby})
+	clients := c.startSilentClients(1)
+	standby, _ := c.deployment.FindNode("proxy-2")
+	c.dropPackets("proxy-1", fmt.Sprint("ip saddr ", standby.Address.Addr(), " tcp sport ", standby.Address.Port(), " tcp flags psh"))
+	c.failpoints.SetText("after-commit=3", "1ns")
+	cheap, commands := clients[0], []exchange{reset, sender, recipient}
+	expected := cheap.received
+	for _, command := range commands {
+		for _, waiting := range clients {
+			testenv.RequireNoError(t, waiting.sendCommand(command))
+		}
+		expected += command.reply + "\r\n"
+		testenv.WaitUntil(t, "the emulator's reply is durable", func() bool { return c.findSession(cheap).output == expected })
+	}
+	c.waitForLogLine("proxy-1", "reached the failpoint after-commit")
+	if line, err := cheap.readLine(200 * time.Millisecond); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the client received %q and the error %v before a confirmation", line, err)
+	}
+	testenv.RequireNoError(t, c.Kill("proxy-1"))
+	runConcurrently(t, len(clients), func(index int) (err error) {
+		for _, command := range commands {
+			err = errors.Join(err, clients[index].readReply(command))
+		}
+		return errors.Join(err, clients[index].runExchanges(recipient))
+	})
+	c.checkHistories(clients...)
+}
+
 // The paused standby keeps the command withheld until the session has ended.
 func TestWithheldInputReachesItsDecoyAfterAReset(t *testing.T) {
 	t.Parallel()

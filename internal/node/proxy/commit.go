@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/base/hrtimer"
 	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/dataplane/gate"
@@ -18,7 +19,8 @@ import (
 
 // A commit gives the session's standby a checkpoint, and then releases the effects of that state: inputs
 // that must not run twice, and once the log has synced too, ACKs and output. It is made when such an effect
-// waits, by the goroutine that brings the session to rest. One commit at a time awaits its confirmation.
+// waits, by the goroutine that brings the session to rest. It starts before earlier ones are confirmed
+// only for new output or input, so that a reply does not wait for the round trip of its input's ACK.
 
 const (
 	// acknowledgementDelay lets a reply share the commit of its input's ACK.
@@ -27,6 +29,8 @@ const (
 	// the sender's window, and until uploadBatchSize waits. Each commit of an upload needs a sync of its own.
 	uploadAcknowledgementDelay                      = 16 * time.Millisecond
 	uploadStartSize, uploadBatchSize, minUploadSize = 256 << 10, 128 << 10, 4 << 10
+	// maxUnconfirmedCount leaves a reply's parts their own commits, after those of its ACK and its handoff.
+	maxUnconfirmedCount = 4
 	// minDiscardedSize is the written size from which a commit asks the kernel what is acknowledged.
 	minDiscardedSize = 512
 	// busyRetryDelay exceeds an adapter's write to the sendQueue.
@@ -68,7 +72,14 @@ type commitState struct {
 	// outputSize is what the legs have sent since the latest commit.
 	outputSize int
 
-	isReaderActive, isInFlight atomic.Bool
+	// outputOffset is that of the latest commit's releasePoint, and hasNewInput is set if an input was withheld since.
+	outputOffset uint64
+	hasNewInput  bool
+	// isExclusive is set if the latest commit is not submitted yet, or must be confirmed before the next.
+	isExclusive bool
+
+	isReaderActive   atomic.Bool
+	unconfirmedCount atomic.Int32
 	// timerDelay is that for which an ACK has set timer, or 0.
 	timerDelay atomic.Int64
 	// wireSize is the socket's at the latest commit.
@@ -171,7 +182,7 @@ func (c *connection) ParkDuring(wait func()) {
 // requestCommit needs no lock, and does not block.
 func (r *relay) requestCommit() {
 	k := &r.commits
-	if !r.socket.queue.isCommitDue.Swap(true) && !k.isReaderActive.Load() && !r.outbox.isWriting.Load() && !k.isInFlight.Load() {
+	if !r.socket.queue.isCommitDue.Swap(true) && !k.isReaderActive.Load() && !r.outbox.isWriting.Load() && k.unconfirmedCount.Load() == 0 {
 		r.server.workers.Go(k.commitIfDue)
 	}
 }
@@ -199,6 +210,14 @@ func (r *relay) needsCheckpointLocked() bool {
 	return k.session != nil && k.isEager && !k.isExcluded && k.session.NeedsState()
 }
 
+// canBeginCommitLocked reports whether the unconfirmed commits allow another.
+func (r *relay) canBeginCommitLocked() bool {
+	k := &r.commits
+	count := k.unconfirmedCount.Load()
+	return count == 0 || count < maxUnconfirmedCount && !k.isExclusive && k.transfer.confirmed == nil &&
+		(k.hasNewInput || r.socket.queue.getEnd().offset > k.outputOffset)
+}
+
 // commitIfDueLocked follows each event that may have made a commit due or possible.
 func (r *relay) commitIfDueLocked() {
 	k, isDue := &r.commits, r.socket.queue.isCommitDue.Load()
@@ -207,7 +226,7 @@ func (r *relay) commitIfDueLocked() {
 	}
 	needsCheckpoint := r.needsCheckpointLocked() && !k.isOverdue
 	isAtRest := !k.isReaderActive.Load() && r.outbox.isEmpty() && r.owner.phase == ownerRunning
-	if !isDue && (k.hasCheckpoint || !needsCheckpoint) || needsCheckpoint && !isAtRest || k.isInFlight.Load() || r.owner.phase == ownerInDoubt && k.session != nil {
+	if !isDue && (k.hasCheckpoint || !needsCheckpoint) || needsCheckpoint && !isAtRest || !r.canBeginCommitLocked() || r.owner.phase == ownerInDoubt && k.session != nil {
 		return
 	}
 	if needsCheckpoint && !k.earliestTime.IsZero() && time.Now().Before(k.earliestTime) {
@@ -250,7 +269,8 @@ func (r *relay) buildEmptyCommitLocked() *pendingCommit {
 
 func (r *relay) beginCommitLocked(next *pendingCommit) {
 	k := &r.commits
-	k.isInFlight.Store(true)
+	k.unconfirmedCount.Add(1)
+	k.outputOffset, k.hasNewInput, k.isExclusive = next.point.offset, false, true
 	k.timer.Suspend()
 	k.timerDelay.Store(0)
 	k.wireSize.Store(r.socket.wireSize.Load())
@@ -279,6 +299,7 @@ func (r *relay) beginCommitLocked(next *pendingCommit) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.submitCommitLocked(next)
+		r.commitIfDueLocked()
 	})
 }
 
@@ -310,7 +331,9 @@ func (r *relay) submitCommitLocked(next *pendingCommit) {
 			r.server.standbys.SendCommits()
 		}
 	}
+	failpoint.Reach("after-commit", k.unconfirmedCount.Load())
 	next.releaseBuffers()
+	k.isExclusive = next.requiredSequence > 0 || len(next.recyclable) > 0 // An upload gains from large commits.
 	if session := k.getLatestSession(); session != nil && !session.IsConfirmed(k.number) {
 		session.Notify(k.number, func() { r.handleConfirmed(next) })
 	} else {
@@ -349,7 +372,7 @@ func (r *relay) handleConfirmed(confirmed *pendingCommit) {
 		confirmed.confirmed <- nil
 	}
 	if !confirmed.releasesInputs && len(confirmed.recyclable) == 0 {
-		if k.isInFlight.Store(false); r.socket.queue.isCommitDue.Load() {
+		if k.unconfirmedCount.Add(-1); r.socket.queue.isCommitDue.Load() {
 			r.server.workers.Go(k.commitIfDue)
 		}
 		return
@@ -362,7 +385,7 @@ func (r *relay) handleConfirmed(confirmed *pendingCommit) {
 			r.releaseInputsLocked(confirmed.legs)
 			r.recycleInputsLocked(confirmed.recyclable)
 		})
-		k.isInFlight.Store(false)
+		k.unconfirmedCount.Add(-1)
 		r.commitIfDueLocked()
 	})
 }
@@ -380,7 +403,7 @@ func (r *relay) reviewCommits() {
 			r.socket.queue.isCommitDue.Store(true)
 		}
 	}
-	if r.socket.queue.isCommitDue.Load() && !k.isInFlight.Load() {
+	if r.socket.queue.isCommitDue.Load() && k.unconfirmedCount.Load() == 0 {
 		k.dueTickCount++
 	}
 	k.isOverdue, k.isEager = k.dueTickCount > 1, k.isEager || time.Since(r.arrivalTime) > stallCheckInterval

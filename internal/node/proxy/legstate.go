@@ -84,6 +84,7 @@ func (r *relay) sendInputLocked(l *leg, input protocol.Message) {
 	if l.withheld, l.withheldSize = append(l.withheld, withheldInput{input, isCounted}), l.withheldSize+input.Size(); isCounted {
 		r.sentInputs = append(r.sentInputs, sentInput{l.id, input.Size()})
 	}
+	r.commits.hasNewInput = true
 	r.socket.queue.isCommitDue.Store(true)
 }
 
