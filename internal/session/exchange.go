@@ -116,7 +116,7 @@ func (dp *dispatcher) scheduleRelease(x *exchange, input protocol.Message, laten
 
 // deliverOutputs passes the primary's output to the attacker.
 func (dl *deliverer) deliverOutputs() {
-	if dl.primary == nil || dl.durableEpoch < dl.epoch {
+	if dl.primary == nil {
 		return
 	}
 	// Channels take turns, or bulk output on one would starve the others.

@@ -89,6 +89,7 @@ func TestLostSlotIsReplayedOnlyIfTranscriptDeterminesIt(t *testing.T) {
 
 func TestVoteIsRepeatedIfWinnerFailsBeforeDelivery(t *testing.T) {
 	h := beginTestVote(t, Options{})
+	h.machine.undeliveredSize = sendWindow // The attacker does not read.
 	h.sendReply(0, "giveaway")
 	h.sendReply(1, "giveaway")
 	h.sendReply(2, "clean")

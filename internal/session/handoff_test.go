@@ -10,7 +10,7 @@ import (
 	"decoysplice/internal/protocol"
 )
 
-func TestHandoffDeliversNothingBeforeCommitIsDurable(t *testing.T) {
+func TestReplyToATriggerSharesTheSyncOfItsCommit(t *testing.T) {
 	h := newHarness(t, Options{})
 	h.runExchange("id", "root")
 	h.submitCommand("trigger")
@@ -20,9 +20,9 @@ func TestHandoffDeliversNothingBeforeCommitIsDurable(t *testing.T) {
 	h.sendReply(1, "root")
 	h.expectEffects("commit decoy1 handoff", "send 1 trigger")
 	h.sendReply(1, "real")
-	h.expectEffects()
+	h.expectEffects("deliver real")
 	h.machine.HandleCommitDurable(1)
-	h.expectEffects("close 0", "deliver real")
+	h.expectEffects("close 0")
 }
 
 // A paused host reads an input long after it was sent.
@@ -98,9 +98,9 @@ func TestHandoffAtEnterVerifiesEchoAndDoesNotRepeatIt(t *testing.T) {
 	h.sendOutput(1, "a", protocol.Opaque)
 	h.expectEffects("send 1 abc")
 	h.sendOutput(1, "bc", protocol.Opaque)
-	h.expectEffects("commit decoy1 handoff", "send 1 trigger")
+	h.expectEffects("commit decoy1 handoff", "send 1 trigger", "deliver c")
 	h.machine.HandleCommitDurable(1)
-	h.expectEffects("close 0", "deliver c")
+	h.expectEffects("close 0")
 }
 
 func TestTypeAheadWaitsForPrompt(t *testing.T) {
@@ -145,9 +145,7 @@ func TestFailedPrimaryIsReplacedInMidReply(t *testing.T) {
 	h.expectEffects("close 0", "open 1 cheap")
 	h.openLeg(1)
 	h.sendReply(1, "1 2 3")
-	h.expectEffects("send 1 seq", "commit decoy1 failover")
-	h.machine.HandleCommitDurable(1)
-	h.expectEffects("deliver  3")
+	h.expectEffects("send 1 seq", "commit decoy1 failover", "deliver  3")
 }
 
 func TestDecoyCloseFollowsItsOutput(t *testing.T) {

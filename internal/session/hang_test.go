@@ -32,9 +32,7 @@ func TestHungExternalPrimaryIsReplaced(t *testing.T) {
 	h.replayUpToSilentCommand()
 	h.sendReply(1, "answer")
 	h.advanceClock(hangMargin)
-	h.expectEffects("close 0", "commit decoy1 failover")
-	h.machine.HandleCommitDurable(1)
-	h.expectEffects("deliver answer")
+	h.expectEffects("close 0", "commit decoy1 failover", "deliver answer")
 }
 
 func TestSlowExternalPrimaryIsKept(t *testing.T) {
@@ -97,7 +95,7 @@ func TestHungExternalMachineIsReplaced(t *testing.T) {
 	h.expectEffects("send 2 id")
 	h.sendReply(2, "answer")
 	h.advanceClock(hangMargin)
-	h.expectEffects("close 1", "commit decoy2 failover")
+	h.expectEffects("close 1", "commit decoy2 failover", "deliver answer")
 }
 
 func TestSlowCommandHoldsASecondMachineBriefly(t *testing.T) {

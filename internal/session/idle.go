@@ -20,7 +20,7 @@ func (m *Machine) FindIdlePrimary() (id LegID, verifier Verifier, found bool) {
 // CloseAsIdle ends the session, and its running commands. If no exchange is open, it first delivers notices,
 // which tell the attacker of a timeout.
 func (m *Machine) CloseAsIdle(now time.Duration, reason string, notices []protocol.Message) {
-	if m.closeReason == "" && len(m.exchanges) == 0 && m.durableEpoch == m.epoch {
+	if m.closeReason == "" && len(m.exchanges) == 0 {
 		for _, notice := range notices {
 			m.undeliveredSize += notice.Size()
 			m.effects.Deliver(notice)

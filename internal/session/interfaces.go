@@ -55,8 +55,8 @@ type Effects interface {
 	HasBacklog(channelNumber uint32) bool
 	// Record appends details to the capture log.
 	Record(details event.Event)
-	// Commit appends a promotion to the capture log. The caller reports its
-	// durability with HandleCommitDurable.
+	// Commit appends a promotion to the capture log. No later Deliver reaches the attacker
+	// before that is durable, which the caller reports with HandleCommitDurable.
 	Commit(commit event.Commit)
 	// ObserveLatency reports how long a full machine took to answer input,
 	// as the primary if isLive is set and otherwise in a replay.

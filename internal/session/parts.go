@@ -16,7 +16,7 @@ type conversation struct {
 	legs      legList
 	primary   *leg // nil during a failover
 	nextLegID LegID
-	// epoch counts promotions. No output is delivered while durableEpoch is lower.
+	// epoch counts promotions. A former primary stays open until durableEpoch reaches that of its successor.
 	epoch, durableEpoch uint32
 	// pinCause says why the session can have no follower. It is empty otherwise.
 	pinCause string

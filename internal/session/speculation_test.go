@@ -33,9 +33,9 @@ func TestReservedFollowerGetsTriggerWithClaim(t *testing.T) {
 	h.sendReply(1, "real")
 	h.expectEffects()
 	h.acknowledgeClaim(1)
-	h.expectEffects("commit decoy1 handoff")
+	h.expectEffects("commit decoy1 handoff", "deliver real")
 	h.machine.HandleCommitDurable(1)
-	h.expectEffects("close 0", "deliver real")
+	h.expectEffects("close 0")
 }
 
 func TestEvictionBeforeAcknowledgementKeepsPrimary(t *testing.T) {

@@ -35,18 +35,18 @@ func TestCleanVoterReplacesPrimaryWithGiveaway(t *testing.T) {
 	h.sendReply(0, "giveaway")
 	h.expectEffects()
 	h.sendReply(2, "clean")
-	h.expectEffects("commit decoy2 vote", "open 3 cheap")
+	h.expectEffects("commit decoy2 vote", "deliver clean")
 	h.machine.HandleCommitDurable(1)
-	h.expectEffects("close 0", "deliver clean")
+	h.expectEffects("close 0", "open 3 cheap")
 }
 
 func TestLatePrimaryDoesNotDelayNextExchange(t *testing.T) {
 	h := beginTestVote(t, Options{})
 	h.sendReply(1, "clean")
 	h.sendReply(2, "clean")
-	h.expectEffects("commit decoy1 vote")
+	h.expectEffects("commit decoy1 vote", "deliver clean")
 	h.machine.HandleCommitDurable(1)
-	h.expectEffects("deliver clean")
+	h.expectEffects()
 	h.submitCommand("next")
 	h.expectEffects("send 1 next")
 }
@@ -94,7 +94,7 @@ func TestVoteFallsBackAtDeadline(t *testing.T) {
 
 func TestVoterWinsOnlyWithReplyThatArrivedByDeadline(t *testing.T) {
 	for arrivalTime, expected := range map[time.Duration][]string{
-		testVoteTimeout:     {"commit decoy1 vote", "open 3 cheap"},
+		testVoteTimeout:     {"commit decoy1 vote", "deliver clean"},
 		testVoteTimeout + 1: {"deliver giveaway"},
 	} {
 		h := beginTestVote(t, Options{})
@@ -118,7 +118,10 @@ func TestStreamingReplyIsJudgedOnPrefix(t *testing.T) {
 }
 
 func TestVoteJudgesAllOfAReplyThatEndsByDeadline(t *testing.T) {
-	for _, prefix := range []string{"text", strings.Repeat("text", 1<<18)} {
+	for prefix, delivered := range map[string][]string{
+		"text":                        {"deliver text", "deliver clean"},
+		strings.Repeat("text", 1<<18): {"deliver " + strings.Repeat("text", 5)}, // It fills the window.
+	} {
 		h := beginTestVote(t, Options{})
 		for id := range LegID(3) {
 			h.sendOutput(id, prefix, 0)
@@ -129,7 +132,7 @@ func TestVoteJudgesAllOfAReplyThatEndsByDeadline(t *testing.T) {
 		}
 		h.sendReply(0, "giveaway")
 		h.sendReply(2, "clean")
-		h.expectEffects("commit decoy2 vote", "open 3 cheap")
+		h.expectEffects(append([]string{"commit decoy2 vote"}, delivered...)...)
 	}
 }
 
@@ -141,7 +144,7 @@ func TestStalledProxyReadsWaitingRepliesBeforeItSendsAGiveaway(t *testing.T) {
 	h.expectEffects()
 	h.now += readTimeout / 2
 	h.sendReply(1, "clean")
-	h.expectEffects("commit decoy1 vote", "open 3 cheap")
+	h.expectEffects("commit decoy1 vote", "deliver clean")
 }
 
 func TestVoteWithoutVotersWaitsForADecoyToReturn(t *testing.T) {

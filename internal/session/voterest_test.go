@@ -41,9 +41,9 @@ func TestFlushedPrefixIsNotDelayedAndTheRestIsVotedOn(t *testing.T) {
 	h.sendReply(0, "giveaway")
 	h.expectEffects()
 	h.sendReply(2, "clean")
-	h.expectEffects("commit decoy2 vote", "open 3 cheap")
+	h.expectEffects("commit decoy2 vote", "deliver clean")
 	h.machine.HandleCommitDurable(1)
-	h.expectEffects("close 0", "deliver clean")
+	h.expectEffects("close 0", "open 3 cheap")
 }
 
 func TestLinesOfARiskyHereDocumentAreBatched(t *testing.T) {

@@ -27,9 +27,9 @@ type crashPoint struct{ state, pattern string }
 // promotionCrashPoints are common to handoffs and votes.
 var promotionCrashPoints = []crashPoint{
 	{"follower verified", "commit"},
-	{"commit appended", "commit (send|open)"},
+	{"commit appended", `commit \S+`},
 	{"commit durable", "commit.* close"},
-	{"old primary closed", "commit.* deliver"},
+	{"reply released", "commit.* deliver"},
 	{"new primary has answered", "commit.* deliver.* deliver"},
 }
 

@@ -292,6 +292,7 @@ func (p *proxy) Commit(commit event.Commit) {
 	p.tracef("COMMIT %+v", commit)
 	sequence := p.log.appendRecord()
 	p.checker.checkCommit(commit, sequence)
+	p.barrier = max(p.barrier, sequence)
 	p.log.notifyDurable(sequence, func() { p.reportEvent(func() { p.machine.HandleCommitDurable(commit.Epoch) }) })
 }
 

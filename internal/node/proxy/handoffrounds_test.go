@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/visit"
 )
@@ -64,5 +65,29 @@ func TestHandoffWaitsForOneRoundOfItsVisitsOwners(t *testing.T) {
 	if status := r.visit.member.GetStatus(); status.IsPending || !status.HasSlot() || !status.IsDirty() {
 		t.Errorf("the visit has the status %+v after the reply, expected a committed, dirty slot", status)
 	}
+	a.endSession()
+}
+
+// The handoff has no trigger and no reply, so only its commit can hold back the write.
+func TestOutputWaitsForTheCommitOfAHandoff(t *testing.T) {
+	p := startTestProxy(t)
+	a := p.startSession()
+	a.runCommand("id", "1")
+	r := p.getOnlyRelay()
+	p.captures.Nodes[1].Stop()
+	r.step(func(now time.Duration) { r.machine.Escalate(now, &rules.Trigger{HoldTimeout: time.Minute}) })
+	testenv.WaitUntil(t, "the session is handed off", func() bool {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		return r.machine.GetTier() == protocol.Full
+	})
+	go func() { _ = a.Write(protocol.Message{Data: []byte("notice")}) }() // expectReply reports a failure.
+	select {
+	case output := <-a.outputs:
+		t.Fatalf("the output %q left with one copy of the commit", output.Data)
+	case <-time.After(200 * time.Millisecond):
+	}
+	p.captures.Nodes[1].Start()
+	a.expectReply("notice")
 	a.endSession()
 }

@@ -21,7 +21,7 @@ var mutants = []struct {
 	},
 	{
 		name: "delivery before the commit is durable", invariant: "the log names the owner before its first byte",
-		replacement: labtest.Replacement{File: "internal/session/exchange.go", Old: " || dl.durableEpoch < dl.epoch"},
+		replacement: labtest.Replacement{File: "test/simulator/proxy_test.go", Old: "p.barrier = max(p.barrier, sequence)"},
 	},
 	{
 		name: "unverified open exchange", invariant: "only a verified follower is promoted",
