@@ -401,6 +401,14 @@ func TestSlotThatKeepsUpIsCheckedOnceBeforeItsPromotion(t *testing.T) {
 		h.submitCommand("trigger")
 		h.expectEffects("claim 1", "send 1 check", "send 1 trigger")
 	})
+	t.Run("trigger after think time", func(t *testing.T) {
+		h := newFollowedHarness(t)
+		h.advanceClock(restingCheckDelay)
+		h.expectEffects("send 1 check")
+		h.machine.HandleOutput(h.now, 1, protocol.NewStateVerdict(""))
+		h.submitCommand("trigger")
+		h.expectEffects("claim 1", "send 1 trigger")
+	})
 	t.Run("refusal of a typed command", func(t *testing.T) {
 		h := newFollowedHarness(t)
 		h.sendInput("unknown", protocol.Interactive)

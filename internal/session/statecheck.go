@@ -7,6 +7,7 @@ import (
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/session/forecast"
 	"decoysplice/internal/session/transcript"
 )
 
@@ -138,9 +139,9 @@ func (rp *replayer) checkFinalState(l *leg) {
 	l.confirmDeltas()
 }
 
-// checkRestingState takes the check off a trigger's path, if the session has left l the time for it.
+// checkRestingState takes the check off a trigger's path, if one may come next and the session has left l the time for it.
 func (rp *replayer) checkRestingState(l *leg) {
-	if l.lease != leaseSpeculative || !l.check.isDue || rp.debt.phase != debtIdle || !l.isCaughtUp() || rp.isBusy(true) {
+	if l.lease != leaseSpeculative || !l.check.isDue || rp.debt.allowance.IdleTimeout == forecast.NoTimeout || !l.isCaughtUp() || rp.isBusy(true) {
 		return
 	}
 	checkTime := rp.debt.replyTime + restingCheckDelay
