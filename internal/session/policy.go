@@ -39,7 +39,7 @@ type RuleSet interface {
 // Forecast predicts the escalation of one session. Package forecast describes its methods.
 type Forecast interface {
 	NeedsReservation() bool
-	// ObserveInput completes step with the class of input and the cost of a slot.
+	// ObserveInput completes step with the class of input, the cost of a slot and the load of the machines.
 	ObserveInput(input protocol.Message, step forecast.Step) forecast.Allowance
 	ObserveEscalation()
 	ObserveClose(step forecast.Step)

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"decoysplice/internal/base/cpuload"
 	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/node/proxy/pool"
 	"decoysplice/internal/node/proxy/pressure"
@@ -61,6 +62,7 @@ func (p *policy) NeedsReservation() bool { return p.forecast.NeedsReservation() 
 
 func (p *policy) ObserveInput(input protocol.Message, step forecast.Step) forecast.Allowance {
 	step.Class, step.Cost = "file access", step.Cost+p.getDescriptor().SlotCost
+	step.HasSpareCPU = p.settings.allowsReservation && p.server.steering.cpuPercent.Load() <= cpuload.IdlePercent && p.server.decoys.HasIdleFullHost()
 	if !input.Has(protocol.Opaque) || input.Has(protocol.Submit) {
 		step.Class = pace.Classify(p.binding.Protocol, input)
 	}

@@ -4,6 +4,7 @@
 //
 // A context is the class of a session's last command, with the different class before it.
 // Each has two budgets of CPU time, which escalations refill and unused replays spend.
+// While machines are idle, that time costs nothing, and every session that lingers is replayed.
 //
 // A forecast decides when a replay starts, never whether it is verified. An attacker
 // who trains the table can make a handoff slow, but no replay waits for more than maximumDebt.
@@ -20,11 +21,15 @@ import (
 const (
 	// handoffValue is the CPU time that one unnoticed handoff is worth.
 	handoffValue = 30 * time.Second
-	// A budget starts at initialBudget, and holds the value of a few handoffs.
-	initialBudget, budgetLimit = 4 * time.Second, 4 * handoffValue
+	// A budget holds the value of a few handoffs.
+	budgetLimit = 4 * handoffValue
+	// A new context has initialBudget for any replay, and the rest of handoffValue for sessions that outlast lingerTimeout.
+	initialBudget = 4 * time.Second
+	// lingerTimeout exceeds the time in which a nearby client closes after its last reply.
+	lingerTimeout = 25 * time.Millisecond
 	// chargeLimit bounds the charge for one session, since a long one is also worth more.
 	chargeLimit = 60 * time.Millisecond
-	// Scripts repeat. A context that has led to no trigger spends initialBudget once trialCount
+	// Scripts repeat. A context that has led to no trigger spends its budgets once trialCount
 	// sessions have gone on from it. A session that ends there may have given up instead.
 	trialCount = 24
 	// initialReservationCount is the number of reservations that are made before any has been of use.
@@ -59,6 +64,8 @@ type Step struct {
 	IsCommand bool
 	// Cost estimates the CPU time of a replay of the earlier steps, with its slot.
 	Cost time.Duration
+	// HasSpareCPU is set if a replay would delay no other session.
+	HasSpareCPU bool
 }
 
 var seed = maphash.MakeSeed()
@@ -85,18 +92,19 @@ type budget struct {
 	hasRefilled bool
 }
 
-// spend charges cost, or trialCharge if that is more and no trigger has refilled b.
-func (b *budget) spend(cost, trialCharge time.Duration) {
-	if b.hasRefilled {
-		trialCharge = 0
+// spend charges cost, or a trial's share of trialBudget if that is more and no trigger has refilled b.
+func (b *budget) spend(cost, trialBudget time.Duration) {
+	charge := min(cost, chargeLimit)
+	if !b.hasRefilled {
+		charge = max(charge, (trialBudget+trialCount-1)/trialCount)
 	}
-	b.balance = max(b.balance-max(min(cost, chargeLimit), trialCharge), 0)
+	b.balance = max(b.balance-charge, 0)
 }
 
 func (b *budget) refill() { *b = budget{min(b.balance+handoffValue, budgetLimit), true} }
 
-// findContextLocked adds the context if it is missing.
-func (t *Table) findContextLocked(hash uint64, balance time.Duration) *context {
+// findContextLocked adds the context, with the given balances, if it is missing.
+func (t *Table) findContextLocked(hash uint64, idleBalance, pathBalance time.Duration) *context {
 	bucket := &t.buckets[hash%bucketCount]
 	index := 0
 	for index < bucketSize-1 && bucket[index].hash != hash {
@@ -104,7 +112,7 @@ func (t *Table) findContextLocked(hash uint64, balance time.Duration) *context {
 	}
 	found := bucket[index]
 	if found.hash != hash {
-		found = context{hash: hash, idleBudget: budget{balance: balance}, pathBudget: budget{balance: balance}}
+		found = context{hash: hash, idleBudget: budget{balance: idleBalance}, pathBudget: budget{balance: pathBalance}}
 	}
 	copy(bucket[1:], bucket[:index])
 	bucket[0] = found
@@ -132,7 +140,7 @@ func (t *Table) StartSession(protocolName string, slotCost time.Duration) Sessio
 	hash := maphash.String(seed, protocolName)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	root := t.findContextLocked(hash, initialReservationCount*slotCost)
+	root := t.findContextLocked(hash, initialReservationCount*slotCost, 0)
 	needsReservation := root.idleBudget.balance > 0
 	root.idleBudget.spend(slotCost, 0)
 	t.sessionCount++
@@ -152,10 +160,10 @@ func (s *Session) ObserveStep(step Step) Allowance {
 	hash := maphash.Comparable(seed, [3]uint64{s.rootHash, s.classHash, classHash})
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
-	s.chargeContextLocked(step.Cost, initialBudget/trialCount+1)
+	s.chargeContextLocked(step.Cost, true)
 	s.path, s.classHash = append(slices.Delete(s.path, 0, max(len(s.path)-pathLength, 0)), hash), classHash
-	if entered := s.table.findContextLocked(hash, initialBudget); !s.isSampled {
-		s.allowance = entered.computeAllowance(s.thinkTimes)
+	if entered := s.table.findContextLocked(hash, handoffValue, initialBudget); !s.isSampled {
+		s.allowance = entered.computeAllowance(s.thinkTimes, step.HasSpareCPU)
 	}
 	return s.allowance
 }
@@ -167,18 +175,22 @@ func (s *Session) observeThinkTime(step Step) {
 	}
 }
 
-func (s *Session) chargeContextLocked(cost, trialCharge time.Duration) {
+func (s *Session) chargeContextLocked(cost time.Duration, hasGoneOn bool) {
+	var idleTrial, pathTrial time.Duration
+	if hasGoneOn {
+		idleTrial, pathTrial = handoffValue, initialBudget
+	}
 	if hash := s.path[len(s.path)-1]; hash != s.rootHash {
-		left := s.table.findContextLocked(hash, initialBudget)
-		if left.pathBudget.spend(cost, trialCharge); s.hasIdled {
-			left.idleBudget.spend(cost, trialCharge)
+		left := s.table.findContextLocked(hash, handoffValue, initialBudget)
+		if left.pathBudget.spend(cost, pathTrial); s.hasIdled {
+			left.idleBudget.spend(cost, idleTrial)
 		}
 	}
 	s.hasIdled = false
 }
 
 // computeAllowance takes the session's own think times for those before a trigger, until it knows enough of these.
-func (c *context) computeAllowance(own thinkTimes) Allowance {
+func (c *context) computeAllowance(own thinkTimes, hasSpareCPU bool) Allowance {
 	const idleShare, idleTimeoutLimit = 8, 50 * time.Millisecond
 	lead := c.leads.mergePrior(own).estimateMinimum()
 	idleTimeout := min(lead/idleShare, idleTimeoutLimit)
@@ -186,8 +198,11 @@ func (c *context) computeAllowance(own thinkTimes) Allowance {
 	if c.pathBudget.balance > 0 {
 		allowance.Debt = min(lead-idleTimeout, maximumDebt)
 	}
-	if c.idleBudget.balance > 0 {
+	switch b := c.idleBudget; {
+	case b.balance > handoffValue-initialBudget, b.balance > 0 && b.hasRefilled:
 		allowance.IdleTimeout = idleTimeout
+	case b.balance > 0, hasSpareCPU:
+		allowance.IdleTimeout = max(idleTimeout, lingerTimeout)
 	}
 	return allowance
 }
@@ -205,7 +220,7 @@ func (s *Session) ObserveEscalation() {
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
 	for index, hash := range path {
-		passed := s.table.findContextLocked(hash, 0)
+		passed := s.table.findContextLocked(hash, 0, 0)
 		passed.pathBudget.refill()
 		if passed.leads.addSample(s.last.ThinkTime); index == len(path)-1 {
 			passed.idleBudget.refill()
@@ -220,6 +235,6 @@ func (s *Session) ObserveClose(step Step) {
 		s.observeThinkTime(step)
 		s.table.mutex.Lock()
 		defer s.table.mutex.Unlock()
-		s.chargeContextLocked(step.Cost, 0)
+		s.chargeContextLocked(step.Cost, false)
 	}
 }

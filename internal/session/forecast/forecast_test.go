@@ -68,7 +68,7 @@ func TestSessionsThatLingerSpendTheBudgetOfAnEscalation(t *testing.T) {
 	const cost = 3 * testSlotCost
 	table := &Table{}
 	hasTimeout := func() bool { return getAllowances(table, "uname", "write")[1].IdleTimeout != NoTimeout }
-	if runBenign(table, int(initialBudget/cost)+1, time.Second, "uname", "write"); hasTimeout() {
+	if runBenign(table, int(handoffValue/cost)+1, time.Second, "uname", "write"); hasTimeout() {
 		t.Fatal("a context without any trigger still has an idle timeout")
 	}
 	runEscalating(table, getFixedThinkTime, "uname", "write")
@@ -157,6 +157,41 @@ func TestFrequentContextSurvivesUniqueCommands(t *testing.T) {
 		runBenign(table, 1, testThink, fmt.Sprint(index))
 		if allowance := getAllowances(table, "id", "uname")[0]; allowance != (Allowance{maximumDebt, NoTimeout}) {
 			t.Fatalf("after unique command %d, the allowance is %+v, expected that of a context without triggers", index, allowance)
+		}
+	}
+}
+
+func TestRareTriggerFindsAFollowerWhereOtherSessionsEnd(t *testing.T) {
+	for name, closeTime := range map[string]time.Duration{"prompt": lingerTimeout - 1, "lingering": time.Second} {
+		table, getThinkTime := &Table{}, func() time.Duration { return 20 * time.Millisecond }
+		runScriptOnce := func() Allowance {
+			table.sessionCount = 0
+			s, allowances := runScript(table, getThinkTime, "show")
+			s.ObserveClose(Step{ThinkTime: closeTime, Cost: chargeLimit})
+			return allowances[0]
+		}
+		for range 400 {
+			runScriptOnce()
+		}
+		if timeout := runScriptOnce().IdleTimeout; timeout != lingerTimeout {
+			t.Errorf("after 400 %s closes, the idle timeout is %s, expected %s", name, timeout, lingerTimeout)
+		}
+		for range 400 {
+			runScriptOnce()
+		}
+		if timeout := runScriptOnce().IdleTimeout; (timeout == NoTimeout) != (closeTime > lingerTimeout) {
+			t.Errorf("after 800 %s closes, the idle timeout is %s", name, timeout)
+		}
+	}
+}
+
+func TestSpareCPUReplaysAnySessionThatLingers(t *testing.T) {
+	table := &Table{}
+	runBenign(table, trialCount, 0, "uname", "free")
+	for hasSpareCPU, expected := range map[bool]time.Duration{false: NoTimeout, true: lingerTimeout} {
+		s := table.StartSession("ssh", testSlotCost)
+		if timeout := s.ObserveStep(Step{Class: "uname", HasSpareCPU: hasSpareCPU}).IdleTimeout; timeout != expected {
+			t.Errorf("the idle timeout is %s with HasSpareCPU %t, expected %s", timeout, hasSpareCPU, expected)
 		}
 	}
 }

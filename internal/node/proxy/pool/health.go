@@ -63,6 +63,8 @@ type hostHealth struct {
 	// isChecking is set while checkSilence is scheduled or running.
 	isChecking, isSilent, isUnresponsive atomic.Bool
 	overdueCount                         atomic.Int64
+	// isIdle is set while the host reports at most cpuload.IdlePercent.
+	isIdle atomic.Bool
 	// slowEndTime is nil until an open has been measured.
 	slowEndTime atomic.Pointer[time.Time]
 	// meanRoundTrip repeats roundTrip.mean.

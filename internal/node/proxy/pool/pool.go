@@ -254,6 +254,12 @@ func (p *Pool) GetRoundTrip(tier protocol.Tier) time.Duration {
 	return 0
 }
 
+// HasIdleFullHost reports whether the host of the latest full lease is idle. It takes no lock.
+func (p *Pool) HasIdleFullHost() bool {
+	health := p.latestHosts[protocol.Full].Load()
+	return health != nil && health.isIdle.Load()
+}
+
 // Close ends all leases and links.
 func (p *Pool) Close() {
 	p.SetAgents(nil, Position{})
