@@ -161,6 +161,7 @@ func TestSystemctlControlsTheDatabases(t *testing.T) {
 	v.expectOutput("echo 'work_mem = 5MB' >>/var/lib/postgresql/15/main/postgresql.conf; systemctl start postgresql mariadb"+listStates, running)
 	v.expectReply(postgres.Name, "first", "CREATE UNLOGGED TABLE t AS SELECT 11", "")
 	v.expectReply(mysql.Name, "first", "CREATE TABLE t SELECT 22", "")
+	v.expectOutput("systemctl status postgresql@15-main", `(?s)PostgreSQL Cluster 15-main\n.*; \d+(s|min) ago`)
 	v.expectOutput("systemctl restart postgresql@15-main mariadb"+listStates, running)
 	v.slot = saveAndRestore(t, v.machine, v.slot, v.binding)
 	v.moveSlot()

@@ -9,7 +9,7 @@ import (
 const (
 	bootIDPath = "/proc/sys/kernel/random/boot_id"
 	// systemctlSize is the size of the script that the slot image has as /usr/bin/systemctl.
-	systemctlSize = "10278"
+	systemctlSize = "10350"
 )
 
 var (

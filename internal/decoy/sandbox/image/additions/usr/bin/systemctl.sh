@@ -37,6 +37,7 @@ verb=${operands[0]:-list-units}
 set -- "${operands[@]:1}"
 
 read_setting() { sed -n "s/^$1 *= *//p" "${path:-/dev/null}" | tail -n 1; }
+read_description() { read_setting Description | sed 's/%I/tty1/; s/%i/15-main/'; }
 
 load_unit() {
 	name=${1%.service} path='' pid='' active=inactive sub=dead since=/run/systemd/session
@@ -111,7 +112,7 @@ start_server() {
 start_unit() {
 	[[ $pid ]] && return
 	if [[ $server ]]; then
-		echo 0 >"$state/$unit"
+		touch "$state/${unit/#postgresql.service/postgresql@15-main.service}"
 		start_server && return
 		printf '%s\n' "Job for $unit failed because the control process exited with error code." \
 			"See \"systemctl status $unit\" and \"journalctl -xeu $unit\" for details." >&2
@@ -145,7 +146,7 @@ stop_unit() {
 print_status() {
 	local mark='*' age
 	[[ ${LC_ALL:-$LANG} == *[Uu][Tt][Ff]* || -z ${LC_ALL:-$LANG} ]] && { [[ $pid ]] && mark=● || mark=○; }
-	echo "$mark $unit - $(read_setting Description)"
+	echo "$mark $unit - $(read_description)"
 	echo "     Loaded: loaded ($path; $($files --root=/ is-enabled "$unit" 2>/dev/null); preset: enabled)"
 	[[ $pid ]] || { echo '     Active: inactive (dead)'; return 3; }
 	age=$((EPOCHSECONDS - $(stat -c %Y "$since")))
@@ -171,7 +172,7 @@ list_units() {
 	[[ $no_legend ]] || printf "$format" UNIT LOAD ACTIVE SUB DESCRIPTION
 	for entry in $({ printf '%s\n' "${!daemons[@]}" "${!databases[@]}" $finished; ls $state; } | sed 's/\.service$//' | sort -u); do
 		load_unit "$entry" && [[ $pid && ${filter:-active} == @(active|loaded|$sub) ]] || continue
-		printf "$format" "$unit" loaded active $sub "$(read_setting Description | sed 's/%I/tty1/; s/%i/15-main/')"
+		printf "$format" "$unit" loaded active $sub "$(read_description)"
 		((++count))
 	done
 	[[ $no_legend ]] && return
@@ -207,7 +208,7 @@ show)
 	for operand; do
 		load_unit "$operand" && load=loaded || load=not-found
 		[[ $(read_setting ExecReload) ]] && can_reload=yes || can_reload=no
-		for line in "MainPID=${pid:-0}" "Id=$unit" "Description=$(read_setting Description)" LoadState=$load ActiveState=$active SubState=$sub CanReload=$can_reload "FragmentPath=$path"; do
+		for line in "MainPID=${pid:-0}" "Id=$unit" "Description=$(read_description)" LoadState=$load ActiveState=$active SubState=$sub CanReload=$can_reload "FragmentPath=$path"; do
 			[[ -z $properties || $properties, == *",${line%%=*},"* ]] || continue
 			[[ $value_only ]] && echo "${line#*=}" || echo "$line"
 		done
