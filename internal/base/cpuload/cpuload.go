@@ -15,8 +15,6 @@ import (
 const (
 	// Interval is the time between two reports.
 	Interval = 400 * time.Millisecond
-	// IdlePercent is the load up to which a machine delays no session.
-	IdlePercent = 25
 	// The averages span these numbers of intervals. Contention for a hypervisor
 	// lasts minutes, and does not end when the machine sheds load.
 	usageWindowSize, stealWindowSize = 4, 12

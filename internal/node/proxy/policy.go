@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"decoysplice/internal/base/cpuload"
 	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/node/proxy/pool"
 	"decoysplice/internal/node/proxy/pressure"
@@ -62,11 +61,17 @@ func (p *policy) NeedsReservation() bool { return p.forecast.NeedsReservation() 
 
 func (p *policy) ObserveInput(input protocol.Message, step forecast.Step) forecast.Allowance {
 	step.Class, step.Cost = "file access", step.Cost+p.getDescriptor().SlotCost
-	step.HasSpareCPU = p.settings.allowsReservation && p.server.steering.cpuPercent.Load() <= cpuload.IdlePercent && p.server.decoys.HasIdleFullHost()
+	step.HasSpareCPU = p.settings.allowsReservation && hasSpareCPU(int(p.server.steering.cpuPercent.Load()), p.server.decoys.GetFullHostLoad())
 	if !input.Has(protocol.Opaque) || input.Has(protocol.Submit) {
 		step.Class = pace.Classify(p.binding.Protocol, input)
 	}
 	return p.forecast.ObserveStep(step)
+}
+
+// hasSpareCPU takes the loads of both machines that a replay uses. Its limit leaves a margin to 50%, from which short queues form.
+func hasSpareCPU(proxyPercent, fullHostPercent int) bool {
+	const limitPercent = 35
+	return fullHostPercent > 0 && max(proxyPercent, fullHostPercent) <= limitPercent
 }
 
 func (p *policy) ObserveEscalation() { p.forecast.ObserveEscalation() }

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"slices"
 
-	"decoysplice/internal/base/cpuload"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/link"
 )
@@ -87,7 +86,7 @@ func (a *agentLink) applyLoadsLocked() {
 		load, isReported := a.loads[target.Name]
 		hasSpeedChanged = hasSpeedChanged || load.Speed != target.load.Speed
 		target.load, target.available, target.openCount = load, isReported && !a.hasOutage, 0
-		target.host.health.isIdle.Store(load.CPUPercent > 0 && load.CPUPercent <= cpuload.IdlePercent)
+		target.host.health.cpuPercent.Store(int64(load.CPUPercent))
 		if target.available && target.host.health.getRoundTrip() == 0 {
 			target.host.health.observeRequest() // A probe follows.
 		}

@@ -63,8 +63,8 @@ type hostHealth struct {
 	// isChecking is set while checkSilence is scheduled or running.
 	isChecking, isSilent, isUnresponsive atomic.Bool
 	overdueCount                         atomic.Int64
-	// isIdle is set while the host reports at most cpuload.IdlePercent.
-	isIdle atomic.Bool
+	// cpuPercent repeats that of the latest link.Load.
+	cpuPercent atomic.Int64
 	// slowEndTime is nil until an open has been measured.
 	slowEndTime atomic.Pointer[time.Time]
 	// meanRoundTrip repeats roundTrip.mean.

@@ -65,6 +65,7 @@ type fakeHost struct {
 	refusing atomic.Bool
 	// slotCount counts full machines' slots that have not been released.
 	slotCount atomic.Int64
+	control   atomic.Pointer[link.Control]
 }
 
 func (h *fakeHost) Open(_ context.Context, request link.OpenRequest) (protocol.Conn, error) {
@@ -155,7 +156,10 @@ func (c *testCluster) startHost(t testing.TB, servers *sync.WaitGroup) config.De
 	started, suffix := &fakeHost{listener: listener}, fmt.Sprint("-", len(c.hosts))
 	c.hosts = append(c.hosts, started)
 	servers.Go(func() {
-		link.Serve(t.Context(), listener, func(context.Context, *link.Control) link.Handler { return started })
+		link.Serve(t.Context(), listener, func(_ context.Context, control *link.Control) link.Handler {
+			started.control.Store(control)
+			return started
+		})
 	})
 	return config.DecoyHost{Name: "host" + suffix, Address: address.Addr(), Port: address.Port(), Decoys: []config.Decoy{
 		{Name: "cheap" + suffix + "a", Tier: protocol.Cheap, Persona: "web", Protocols: []string{"ssh"}},

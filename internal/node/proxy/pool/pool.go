@@ -254,10 +254,12 @@ func (p *Pool) GetRoundTrip(tier protocol.Tier) time.Duration {
 	return 0
 }
 
-// HasIdleFullHost reports whether the host of the latest full lease is idle. It takes no lock.
-func (p *Pool) HasIdleFullHost() bool {
-	health := p.latestHosts[protocol.Full].Load()
-	return health != nil && health.isIdle.Load()
+// GetFullHostLoad returns the CPU load in percent of the latest full lease's host, or 0 if that reports none. It takes no lock.
+func (p *Pool) GetFullHostLoad() int {
+	if health := p.latestHosts[protocol.Full].Load(); health != nil {
+		return int(health.cpuPercent.Load())
+	}
+	return 0
 }
 
 // Close ends all leases and links.

@@ -164,3 +164,12 @@ func TestSlowerMachineGetsFewerSlots(t *testing.T) {
 		t.Errorf("the slow machine has the load %+v, and one that is not preferred %+v", slow, other)
 	}
 }
+
+func TestFullHostLoadFollowsItsReports(t *testing.T) {
+	c := startCluster(t, 1)
+	p := c.startPool(t)
+	for _, percent := range []int{25, 80} {
+		c.hosts[0].control.Load().Send(link.FrameUtilization, link.Utilization{CPUPercent: percent})
+		testenv.WaitUntil(t, fmt.Sprint("the load is ", percent), func() bool { return p.GetFullHostLoad() == percent })
+	}
+}
