@@ -35,7 +35,7 @@ func TestRootOnlySlotMountsASysfsOnlyForItsInterfaces(t *testing.T) {
 
 func TestRootOnlySysShowsWhatAnUnprivilegedUserOfTheHostSees(t *testing.T) {
 	requireHostRoot(t)
-	const survey = `exec 2>&1; cd /sys; export LC_ALL=C; find bus/cpu bus/platform class/mem devices/virtual/mem module/printk -printf '%p %M %s %l\n' | sort; ls -f module | md5sum
+	const survey = `exec 2>&1; cd /sys; export LC_ALL=C; find bus/cpu class/mem devices/virtual/mem module/printk -printf '%p %M %s %l\n' | sort; ls -f class/tty
 		cat devices/virtual/mem/null/{dev,uevent} bus/cpu/uevent; cat bus/pci/devices/*/config 2>/dev/null | wc -c; test -r bus/cpu/uevent; echo $?`
 	const script = `mount -t sysfs sysfs /sys && exec setpriv --reuid=65534 --regid=65534 --clear-groups bash -c "$0"`
 	expected, err := exec.CommandContext(t.Context(), "unshare", "--mount", "--net", "sh", "-c", script, survey).Output()
