@@ -62,7 +62,7 @@ func Mount(directory string) error {
 		unix.Close(device)
 		return fmt.Errorf("mount a FUSE file system on %s: %w", directory, err)
 	}
-	server, err := fuse.NewServer(files, fmt.Sprint("/dev/fd/", device), &fuse.MountOptions{DisableXAttrs: true, DisableReadDirPlus: true, MaxWrite: 16384})
+	server, err := fuse.NewServer(files, fmt.Sprint("/dev/fd/", device), &fuse.MountOptions{DisableXAttrs: true, MaxWrite: 16384})
 	if err != nil {
 		return fmt.Errorf("start the FUSE server: %w", err)
 	}

@@ -62,13 +62,16 @@ func (f *fileSystem) describeSysFile(filePath string) (fuse.Attr, error) {
 }
 
 func (f *fileSystem) lookUpSysFile(parent uint64, name string, out *fuse.EntryOut) fuse.Status {
-	directory := f.getSysPath(parent)
-	if err := f.sys.checkAccess(directory, unix.X_OK); err != nil {
-		return fuse.ToStatus(err)
+	if status := f.checkAccess(parent, unix.X_OK); !status.Ok() {
+		return status
 	}
+	return f.fillSysEntry(parent, name, out)
+}
+
+func (f *fileSystem) fillSysEntry(parent uint64, name string, out *fuse.EntryOut) fuse.Status {
 	out.SetEntryTimeout(cacheTimeout)
 	out.SetAttrTimeout(cacheTimeout)
-	filePath := path.Join(directory, name)
+	filePath := path.Join(f.getSysPath(parent), name)
 	attributes, err := f.describeSysFile(filePath)
 	if err == nil {
 		out.NodeId, out.Attr = parent-parent%pathIndexLimit+f.sys.ensureIndex(filePath)%pathIndexLimit, attributes
@@ -100,19 +103,23 @@ func (f *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fus
 	return target[:max(size, 0)], fuse.ToStatus(err)
 }
 
-func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, _ *fuse.OpenOut) fuse.Status {
-	return f.checkAccess(in.NodeId, unix.R_OK)
-}
-
-func (f *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	if !isSysNode(in.NodeId) {
-		return fuse.EACCES
+// ReadDirPlus also looks each entry up, and OpenDir is not implemented. So find waits twice for a directory, and never for a file.
+func (f *fileSystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	if status := f.checkAccess(in.NodeId, unix.R_OK|unix.X_OK); !status.Ok() {
+		return status
+	}
+	addEntry := func(entry fuse.DirEntry) bool {
+		file := out.AddDirLookupEntry(entry)
+		if file != nil && entry.Name != "." && entry.Name != ".." {
+			f.fillSysEntry(in.NodeId, entry.Name, file) // After an error, the kernel looks the name up itself.
+		}
+		return file != nil
 	}
 	if !isSysRoot(in.NodeId) {
-		return fuse.ToStatus(f.sys.listEntries(f.getSysPath(in.NodeId), in.Offset, out.AddDirEntry))
+		return fuse.ToStatus(f.sys.listEntries(f.getSysPath(in.NodeId), in.Offset, addEntry))
 	}
 	for index, name := range f.sysNames {
-		if uint64(index) >= in.Offset && !out.AddDirEntry(fuse.DirEntry{Name: name, Mode: unix.S_IFDIR, Ino: uint64(index + 1)}) {
+		if uint64(index) >= in.Offset && !addEntry(fuse.DirEntry{Name: name, Mode: unix.S_IFDIR, Ino: uint64(index + 1)}) {
 			break
 		}
 	}

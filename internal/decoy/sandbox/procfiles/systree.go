@@ -7,7 +7,6 @@ import (
 	"os"
 	"runtime"
 	"sync"
-	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/vishvananda/netlink"
@@ -75,16 +74,13 @@ func (t *sysTree) openPath(path string, flags uint64) (int, error) {
 	return unix.Openat2(t.root, path, &unix.OpenHow{Flags: flags | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS})
 }
 
-func (t *sysTree) describeFile(path string) (attributes fuse.Attr, err error) {
-	file, err := t.openPath(path, unix.O_PATH)
-	if err != nil {
-		return attributes, err
-	}
-	defer unix.Close(file)
-	var status syscall.Stat_t
-	err = syscall.Fstat(file, &status)
-	attributes.FromStat(&status)
-	return attributes, err
+func (t *sysTree) describeFile(path string) (fuse.Attr, error) {
+	var status unix.Stat_t
+	err := unix.Fstatat(t.root, path, &status, unix.AT_SYMLINK_NOFOLLOW)
+	return fuse.Attr{
+		Ino: status.Ino, Size: uint64(status.Size), Mode: status.Mode, Nlink: uint32(status.Nlink), Blksize: uint32(status.Blksize), //nolint:unconvert // Nlink has 32 bits on arm64
+		Owner: fuse.Owner{Uid: status.Uid, Gid: status.Gid},
+	}, err
 }
 
 // checkAccess takes the mask of access(2). No owner or group of sysfs is an id of a sandbox.
