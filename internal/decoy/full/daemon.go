@@ -195,9 +195,6 @@ func (d *installedDaemon) start(ctx context.Context, box *sandbox.Sandbox) error
 	if err := runBeforeBinding(ctx, box, d.buildCommand(d.startScript), nil); err != nil {
 		return fmt.Errorf("start %s: %w", d.program, err)
 	}
-	if d.bindScript != "" { // The other servers write only files that a recording ignores.
-		sandbox.WaitForFileClock()
-	}
 	return nil
 }
 

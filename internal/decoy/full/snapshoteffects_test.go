@@ -1,11 +1,13 @@
 package full
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/decoy"
+	"decoysplice/internal/decoy/sandbox"
 	"decoysplice/internal/decoy/sandbox/audit"
 	"decoysplice/internal/protocol/event"
 )
@@ -44,6 +46,18 @@ func TestSnapshotAndRestoreReportNoFile(t *testing.T) {
 				t.Errorf("%s was reported", path)
 			}
 		})
+	}
+}
+
+// A recording reports each file that is not older than the binding.
+func TestFilesOfAServersStartAreOlderThanTheBinding(t *testing.T) {
+	box, err := sandbox.Start(t.Context(), startMachine(t, Options{}).services["ssh"].(*sandboxService).options)
+	testenv.RequireNoError(t, err)
+	defer box.Close()
+	for range 10 {
+		testenv.RequireNoError(t, runBeforeBinding(t.Context(), box, sandbox.Command{Script: "echo >/tmp/a", User: "root"}, nil))
+		script := fmt.Sprintf("(($(date -r /tmp/a +%%s%%N) < %d))", audit.GetFileClock().UnixNano())
+		testenv.RequireNoError(t, box.Run(t.Context(), sandbox.Command{Script: script, User: "root"}, nil))
 	}
 }
 

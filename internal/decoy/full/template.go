@@ -89,5 +89,6 @@ func runBeforeBinding(ctx context.Context, box *sandbox.Sandbox, command sandbox
 	if err := box.Bind(protocol.Binding{Hostname: "localhost"}, sandbox.NetworkHooks{}); err != nil {
 		return err
 	}
+	defer sandbox.WaitForFileClock()
 	return box.Run(ctx, command, stdout)
 }
