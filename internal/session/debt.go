@@ -157,5 +157,10 @@ func (d *debtState) advanceDue(activityTime time.Duration, isAnswered bool) {
 	}
 }
 
+// expectsTrigger reports whether one may come next, in a session without a job, timer or script that could write meanwhile.
+func (d *debtState) expectsTrigger() bool {
+	return d.phase != debtUnknown && d.allowance.IdleTimeout != forecast.NoTimeout
+}
+
 // isDue reports whether a speculative target replays the input that follows debt.
 func (d *debtState) isDue(debt time.Duration) bool { return debt < d.due || d.due == d.total }

@@ -409,6 +409,12 @@ func TestSlotThatKeepsUpIsCheckedOnceBeforeItsPromotion(t *testing.T) {
 		h.submitCommand("trigger")
 		h.expectEffects("claim 1", "send 1 trigger")
 	})
+	t.Run("think time after a sleep", func(t *testing.T) {
+		h := newFollowedHarness(t)
+		h.machine.debt.observeReply(protocol.Message{Flags: protocol.Approximate})
+		h.advanceClock(restingCheckDelay)
+		h.expectEffects()
+	})
 	t.Run("refusal of a typed command", func(t *testing.T) {
 		h := newFollowedHarness(t)
 		h.sendInput("unknown", protocol.Interactive)

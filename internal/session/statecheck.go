@@ -7,7 +7,6 @@ import (
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
-	"decoysplice/internal/session/forecast"
 	"decoysplice/internal/session/transcript"
 )
 
@@ -141,7 +140,7 @@ func (rp *replayer) checkFinalState(l *leg) {
 
 // checkRestingState takes the check off a trigger's path, if one may come next and the session has left l the time for it.
 func (rp *replayer) checkRestingState(l *leg) {
-	if l.lease != leaseSpeculative || !l.check.isDue || rp.debt.allowance.IdleTimeout == forecast.NoTimeout || !l.isCaughtUp() || rp.isBusy(true) {
+	if l.lease != leaseSpeculative || !l.check.isDue || !rp.debt.expectsTrigger() || !l.isCaughtUp() || rp.isBusy(true) {
 		return
 	}
 	checkTime := rp.debt.replyTime + restingCheckDelay
