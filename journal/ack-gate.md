@@ -74,3 +74,16 @@ with no filter. No run had a WAN round trip or a non-Linux client.
 The first backpressure test never saw the window close. I blamed receive buffer
 autotuning for counting peeks and locked the buffer around them, with no effect.
 The test had paused the wrong decoy host. The lock was removed.
+
+## Rules in detail
+
+| | `ebpf` | `nfqueue` |
+|---|---|---|
+| Needs | `CAP_BPF`, `CAP_PERFMON` and `cls_bpf` in addition | `xt_NFQUEUE` and `nft_compat`; works in a user namespace |
+| Segment with a durable ACK | Passes in the kernel | Passes through the proxy |
+| Input that is in order | Passes in the kernel | Passes through the proxy |
+| Early pure ACK | Dropped, and sent again later | Held |
+| Data with an early ACK | Passes with the ACK lowered; a pure ACK with the same IPv4 ID follows | Held |
+
+When a session is not reading, the proxy logs the socket's bytes and leaves them there. The attacker sees the
+shrinking window of a busy server. A segment that arrives out of order is logged before the kernel gets it.

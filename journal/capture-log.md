@@ -113,3 +113,25 @@ A parser without the product's code then compared each connection's acknowledged
 | Control: incomplete connections if the parser ignores the archive | 193 | 217 |
 
 `health` and `sessions list` exited with 0. The load had no SSH, SQL or client that only reads, and the script is not in the repository.
+
+## Rules in detail
+
+- A writer (a proxy or an agent) has an **interactive** and a **bulk** lane, which share no queue, socket or file. A record is bulk if it exceeds 16 KiB or its session exceeds 128 KiB/s.
+- A lane sends a **batch** when a reply or a held ACK waits for it, at 256 KiB, or after 50 ms. Under load, interactive batches are 2 to 4 ms apart (from 1 ms with a single session), and bulk batches 4 to 16 ms. A handoff's commit leaves at once, for three nodes.
+- One copy goes to the node on the writer's machine, if there is one. Among the writer's 8 nodes, interactive copies stay on one until it is slow, and bulk copies rotate. Restart proxies in turn after adding many, to space their subsets evenly.
+- A session stops being read at 4 MiB of records that are not durable, or at 16 KiB once the writer holds 32 MiB. All sessions stop at 128 MiB.
+
+| Fault | Response |
+|---|---|
+| A node dies, hangs or is slow | Batches go to a third machine: at once if its connection closes, and otherwise after twice the typical latency plus 2 ms (bulk: 8 ms). If overload has used up the resend budget, that can take 3 s. |
+| A copy is missing or corrupt, or its node is down for 5 s | The other holder replicates it. |
+| A disk fails writes, or hangs for 30 s | A probe finds that within 5 s. The node is `disk failed` and not ready, and its copies do not count until the disk works again. |
+| A segment is deleted, truncated or unreadable | Its batches count as corrupt. The node checks it again at doubling intervals, and serves what has become readable. |
+| Power loss | The node indexes its unsealed segments. Nothing is truncated. |
+| A node restarts, perhaps with an old disk | It accepts writes. It is `catching up`, and does not answer for data, until every other node has confirmed two copies of its own. |
+| Both copies are destroyed before repair | The loss is [reported](../docs/storage.md#failures). |
+| Space is low | Writers prefer emptier nodes, then limit each source from 8 MiB/s down to 8 KiB/s. A proxy resets, without a record, new connections of a source that is over 12 s ahead of its limit. |
+| A disk is full | The node refuses bulk writes below 2% of the volume (at most 512 MiB), and all writes below half of that. |
+| No two machines accept records | A session waits for 2 minutes (1 after the attacker's FIN, 3 s after a reset) and closes; its records stay in memory until written. Up to 2,048 new connections per proxy wait unacknowledged for 10 s. |
+
+Only the first 5 minutes of a session use input references. If the table of a compressed segment is damaged, a reader searches for the frames.

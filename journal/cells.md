@@ -108,3 +108,29 @@ saturated machine, and saw all clients stall together for up to 5 s. That went a
 
 **The upgrade.** A lab of 8d213c5 with six visits in slots was stopped and started with this build, beside nine new nodes. Ten sources then appended to a file in one connection after
 another, during `config apply` and `drain cell-1 --wait`. All 223 connections had the right number of lines. A PostgreSQL cancel request reached its session in a cell that had been drained since.
+
+## Rules in detail
+
+| | Placement |
+|---|---|
+| A new connection | Its source and public address hash to one of 1,024 shards, which the cells share by their proxies' `weight`. The switch then [chooses a proxy](../docs/deployment.md#steering) in that *home* cell. A busy address thus uses all cells, and a visit one. |
+| Cheap decoys | Those of the cell's agents and of shared ones. A cell that has none for a persona and protocol uses those of the others. |
+| Full machines | Any agent's. |
+| [Owners of visits](../docs/visits.md#faults) | With at least three `shared` agents, those form one group for each cell, or one for every three agents if that is fewer. Otherwise each cell's own agents are its group. |
+| An unknown flow or SQL cancel key | It is searched for in the home cell. Other cells are asked only while one has connections of another's shard. |
+
+None of these resets a session. For `return_ttl` after each, a visit that moves needs a majority of its former owners and of its new ones. That time starts anew after a group has lacked a majority, or a proxy has missed the change.
+
+Each switch has routes to all proxies, and a takeover tells every switch. A proxy that has never reached a controller is not ready, and owners that know of a later change refuse its logins.
+
+## Cost of a node
+
+`GOMAXPROCS=2 tools/measure_nodes.py 128 16 DIR` runs 128 front machines as processes, with four sessions each. These are medians of three runs on a
+32-core AMD EPYC VM, at 16 and at 128 front machines, in cells of 8 with one switch each. The larger run has the whole machine busy, which by itself adds about half to CPU times.
+
+| Role | Connections | Packets a second | Memory, MiB | CPU, ms a second |
+|---|---|---|---|---|
+| Proxy | 57, 59 | 666, 725 | 169, 282 | 61, 117 |
+| Capture node | 60, 61 | 237, 266 | 23, 24 | 19, 29 |
+| Agent | 28, 27 | 54, 70 | 29, 39 | 7, 9 |
+| Switch | 18, 19 | 714, 901 | 26, 37 | 27, 121 |

@@ -117,3 +117,23 @@ ones. It has not been measured.
 `TestBrokenBuildsFail` failed once beside the benchmark of 60 stand-ins, at a load average over 90. A run on one host
 fixes its start time 1 s ahead, and then starts its child processes. That took about 9 s, so the 6 s workload was over. The report
 said "invalid", with no exchanges. Not done yet: choose the start time after the children are ready.
+
+## Rules in detail
+
+| Promise | Check |
+|---|---|
+| Capture log | All TCP bytes up to an input's end are synced, unchanged, on two machines before its reply begins. All acknowledged bytes reach two machines. |
+| Coherent stream | The decoy that the commit records name received exactly the attacker's commands and produced each reply, exit status and SQL column, and the start of an incomplete reply. No client waits 10 s, beyond TCP's backoff, after the last fault (15 s for a greeting). A script reads back the [state](../docs/workloads.md#steps) that it wrote. |
+| Atomic handoff | A promoted decoy had every earlier command and the content of every upload, answered as the attacker saw, and failed each refused input. Its commit was durable before its reply. |
+| One reply per vote | No giveaway or late reply is returned if a decoy was clean 20 ms before the deadline. The fallback is the primary's. Each script's risky commands are multicast. |
+| Containment | Only replies to attackers reach the lab's internet namespace. |
+
+Limits:
+
+- In a replayed reply to a volatile command, every value of that form may differ, except for totals, disk sizes, names, addresses and versions in their usual rows.
+- A hang shows only if `timeout_ms` is 10 s or more.
+- Of a MySQL column, only the name and nullability are compared.
+- A commit inside a reply is compared with the reply's last byte.
+- Under measured congestion, the vote's record decides whether a clean reply was read in time. A doubtful vote that no record explains makes the run invalid.
+- `checked` counts a killed decoy's last replies, which no journal has.
+- Capture nodes report their own sync times. Only a power loss tests them.

@@ -124,3 +124,28 @@ CI refused a676a77 after two green runs.
 | The scripts of journal-32, 33, 63 and 71 | `test/e2e/knownissues_test.go`. journal-63 disables followers instead of pausing the host. |
 | `TestProgressOfAReplayOutdatesTheCheckpoint` | It reads the flag that now belongs to the replay alone |
 | `TIMING_TESTS` in the Makefile | Unchanged, but they run last |
+
+## Rules in detail
+
+`labtest.Build` and `labtest.Start` wait until two cores are not reserved by any other test process of the user, and fail
+if the temporary directory has less than 2 GiB free. Another heavy test calls `testenv.ReserveCores` itself.
+Tests that `-run` selects are admitted first, and then the longest, according to `internal/base/testenv/durations.txt`.
+Once a quarter of the cores is reserved, the latter also wait until 35% of the machine is idle.
+
+`labtest.Start` raises `standby_timeout` to 1 s, and `takeover_timeout` and `failover_timeout` to 2 s, unless the test sets them
+or its name has `WithShippedSettings`, which also puts it in `test-timing`.
+
+| In `bin/test` | Content |
+|---|---|
+| `logs` | The logs of each lab whose test failed |
+| `durations.txt` | Seconds of each admitted test. The figures of `go test` include the wait |
+| `decoysplice*`, `decoybench` | The executables, which all packages share |
+| `personas` | One for each executable, slot image and set of protocols. A lab with attached hosts or guests learns its own |
+
+To update the order, run `make test-lab`, and then:
+
+```sh
+sort -rn bin/test/durations.txt | awk '$1 >= 25' > internal/base/testenv/durations.txt
+```
+
+The deliberate defects that prove the checker stay out of the source of the product: `test/checker/defectbuild_test.go` inserts all of them into one executable.

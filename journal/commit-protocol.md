@@ -72,3 +72,58 @@ That share includes the copy of uploads to the standby's transcript. With the ch
 - A session is lost if its proxy fails between the release of one standby and the copy to the next, or just after its adoption.
 - A ballot stays open if a proxy dies while a switch and several capture nodes restart before the next term. An owner drops those sessions after ten minutes.
 - A new connection that reaches a paused proxy in the 400 ms before the switch avoids it waits for that proxy.
+
+## Rules in detail
+
+Each session has a standby, which is another proxy. A commit sends that the session's checkpoint, as a difference from the previous one,
+while the capture log syncs. The commits of all sessions leave with the log's batch, unless an input waits for one. These effects wait for the commit that explains them:
+
+| Effect | Waits for |
+|---|---|
+| An ACK or a byte to the attacker, from the success of the login on | The standby, the capture log and the visit's log |
+| A FIN or reset | The standby, which then forgets the session |
+| Input to a full or third-party primary or to the visit's slot, and a write to an emulator that keeps a visit | The standby |
+
+A successor therefore continues from a state that is at least as new as anything the attacker or a slot has seen. The client
+retransmits what was not acknowledged, the successor what the client lacks, and the decoy its later output.
+An emulator that is ahead of the checkpoint is replaced by a replay. A vote or a hold starts again. Controllers are not involved.
+
+- Followers and voters are replaced, except in a drain. So is an emulator whose host is silent for `sessions.failover_timeout`.
+- After a takeover, the first reply waits up to 3 s until the session's earlier records are on two machines again.
+- After a takeover, a full session with over 1 MiB of transcript continues, but cannot fail over.
+- A proxy passes a SQL cancel request for a session that it lacks to the other proxies.
+
+`sessions.disable_takeover` saves the cost of commits. Drains work without takeover.
+
+A proxy sends its standbys the schema of its checkpoints, and they match the fields by name. Sessions therefore move between builds
+that have added, removed or widened fields. A standby refuses another `stateVersion`, and logs `cannot restore a session`. A drain then waits for the
+sessions to end. `go doc ./internal/base/snapshot` has the rules for changing a struct, and `TestStateOfEarlierBuildsIsReadable`
+checks them against the stored schema of each release.
+
+A proxy spreads its sessions over three standbys: the next proxies in the inventory that answer, on other machines if possible.
+When one of the two falls silent, the other asks the *arbiters* to decide. These are up to two switches and enough capture nodes to make five,
+selected among those that answer. They keep their votes in memory, and are asked only after a fault or in a drain.
+
+| Who is silent | After | If the arbiters agree |
+|---|---|---|
+| The standby | `sessions.standby_timeout`, or its exit | The owner continues without it, and copies its sessions to another. They have no standby until then. |
+| The owner | `sessions.takeover_timeout`, its exit, or a switch's report | The standby takes over, and confirms no further commit. |
+
+The owner needs half of the arbiters, or their switches and one capture node. A standby needs a majority that includes a switch, so only one of them can win.
+If the only switch, or all capture nodes, fail together with a proxy, the decision follows their restart.
+A former owner therefore cannot acknowledge, answer or run anything. Its switch also drops its packets, decoys refuse its input, and readers of the log ignore its late records.
+
+- A switch holds the segments of a proxy that has missed probes for 200 ms, and passes them to the successor.
+- A proxy that has adopted sessions, or has returned from a takeover, gets twice the timeout for 10 s. A standby that keeps falling behind is avoided for up to 6 s.
+- After the takeovers, the owners of visits free the lost proxy's other tokens, so that new logins need not wait for its grace period.
+- With several switches, a proxy that only one has lost keeps the sessions that the others carry, and transfers the rest.
+- While no switch's process runs, a paused proxy keeps its sessions, since no flow could move.
+- A session is reset if its proxy fails while it has no standby. It also ends if either proxy fails within 1.5 s of a switch and so many capture nodes that no quorum remains.
+
+A switch that starts, loses a proxy, regains contact or hears of a dropped session compares its flows with the proxies' sockets. It corrects the owner of each,
+and challenges the client of a flow without one until that is reset, for about two minutes in which it could be.
+One of several switches passes no reset for a flow that another proxy has, and none without a socket while its process is stopped.
+A proxy whose output goes unacknowledged twice asks the switches for a path, so a client that only reads survives a switch's loss or reboot.
+
+Watch `decoysplice_sessions_checkpointed` and `decoysplice_sessions_adopted_total`.
+The journal has the design and measurements of [checkpoints](busy-takeover.md) and of the [commit protocol](commit-protocol.md), and the [stalls of each fault](takeover-goals.md).

@@ -81,3 +81,11 @@ Rules in the machine's own namespace grew one guard for each way around them: ro
 | libvirt | It opens a tap by name in its own namespace at each start. A paused start was tried, and its test driver refuses the flag; a clean guest on a down link needs none. | The used guest is stopped, and the tap is lent for the one call. Only the test driver has run this. |
 
 The first version relied on `ip_forward=0` between decoys. With that set to 1 and no tables, the lab's probes reached another decoy host, so a routing rule now discards whatever is not local.
+
+## Rules in detail
+
+Inside, the nftables table `inet decoysplice_contain` drops IPv6, IP options, fragments and spoofed sources, and nothing is forwarded between hosts. In the machine's own namespace, tables of that name drop everything from an interface named `decoy*`. The tables stay when the agent exits. A running agent owns undeletable copies, restores the others twice a second, and brings down any other interface in its namespace.
+
+A hypervisor opens a tap by its name. While libvirt or a `reset_command` resets a VM, its tap is therefore in the machine's namespace, down and without addresses. The agent first stops a libvirt guest. A `reset_command` must stop its guest before it brings the tap up. Start such a VM only through its agent.
+
+No reply to an attacker waits for an event. A host keeps each until its agent has synced it to `spool.db`, which holds 512 MiB for the capture nodes (`decoysplice_spool_bytes`). Past that, attempts are counted. A damaged file is kept as `spool.db.damaged`, and its readable events are logged. Packets that are blocked outside slots get no event while the agent is stopped.

@@ -64,3 +64,26 @@ override nothing until an operator acts.
 - Two controllers that join at once invalidate each other's member list. The loser starts over, 0.5 s later in the run observed.
 - `config apply` took 8 s whenever it removed a node, because it waited for that node's lease to expire.
 - A node reported a version as applied even if it could not use it. Reports now carry the failure.
+
+## Rules in detail
+
+Erased controllers take the inventory, rules, drains and revocations from the newest cache of any node, except what an operator has set since.
+So do controllers that all start on backups, if that node returns within 128 changes.
+Of two changes of one setting, the later one stays.
+After an erasure, or a start of all controllers, commands wait up to 2.5 s for the nodes to report. If a later cache shows that a revoked certificate made a change, all changes since the erasure are discarded.
+Controllers sign the settings, so a node cannot forge them. After a new `pki` the signatures are invalid: run `config apply` first, and repeat the drains.
+
+A certificate names a node and its role, which may make these calls:
+
+| Server | Call | Roles |
+|---|---|---|
+| controller | register, receive settings | nodes in the inventory |
+| controller, proxy, capture | change settings, escalate, retire, accept a loss | operator |
+| controller | replicate | controller |
+| controller, switch, capture | read status, flows or the log | operator, analyst |
+| capture | read status or the log | indexer |
+| indexer | query the index | operator, analyst |
+| proxy | locate a flow, take over | switch |
+| switch, proxy, capture | claim a flow, send a commit, ask an arbiter | proxy |
+| switch, proxy, controller | join a visit at its witness, store or read its files | proxy |
+| capture | append | proxy, agent, capture |

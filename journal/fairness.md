@@ -54,3 +54,13 @@ Admission cannot help if sessions that are already established become busy.
 and a limit on input would slow the peak's uploads. So only output counts, against an allowance of 512 MiB for each source that
 outlives its connections. On a busy 32-core VM, the allowance took 7.4 s and the next 16 MiB took 4.1 s. A source has one
 allowance on each proxy.
+
+## Rules in detail
+
+`session_limit` bounds the slots that are in use. With those of departed visits, a bundled full machine keeps up to ten times as many, while its host uses less than 70% of its memory, process ids and file descriptors. From 60%, each new visit moves two departed ones to disk. From 85% of the process ids, of which a shell slot takes about 60, the machine counts as full. A returning visit is admitted above the limit.
+
+Speculation resets nothing. On a machine that keeps no further slot, it [suspends](../docs/visits.md#suspension) the oldest departed visit that has no running program.
+
+A decoy evicts only if none of the four least loaded ones has a free slot. Beyond a quarter of a decoy, SMTP and industrial sessions displace only each other. At `connection_limit`, an idle SMTP or PostgreSQL client gets its server's timeout message. Busy sessions share a cheap host's processors equally, and a short command does not wait for them.
+
+After 512 MiB of output, a source shares 4 MiB/s of its proxy with other such sources. Its allowance returns at 128 KiB/s. Uploads and small replies do not wait.

@@ -44,3 +44,20 @@ With lazy sandboxes and other changes, full hosts then used 334 to 373 s. `full_
 - With every slot taken, an SSH channel's set-up started a speculative open just before its trigger, and the refusal
   aborted the handoff without an attempt to evict. In `storm-exhausted.yaml`, 42 of 74 triggers outside the bursts
   reached a full machine. After the fix 75 of 75 did, but the share within 20 ms stayed at 40% or less.
+
+## Rules in detail
+
+Replay debt is the time that a full machine would take to catch up. Most sessions never escalate, so a proxy replays as late as it can.
+For each pair of consecutive kinds of command it learns how long attackers think before a trigger, and weighs the CPU time of unused replays against handoffs, at 30 s each.
+
+| After a pair of commands | Debt that is due |
+|---|---|
+| A trigger may come next, or the pair is new | All, once the client has stayed for an eighth of its shortest likely think time. A client that has finished leaves before that |
+| A trigger may come within eight commands | What does not fit into that think time |
+| No trigger has come | What exceeds 125 ms, so that an unexpected handoff is slow but completes |
+
+While the machines of the proxy and its full host have a CPU load of at most 35%, all is due in any session that stays for 25 to 50 ms.
+Nothing is due below `follower_debt`. All is due after a background job, a `sleep` or a script on stdin, and in one session of 64, whose latencies keep pacing current.
+
+While a protocol's sessions escalate on their first command, each new one reserves a follower at login, for 2 s of silence.
+A `follower_debt` of 5 ms or more, or an external full machine, turns that and the rule for idle machines off.

@@ -97,3 +97,14 @@ With 12 s of traffic it is 3.04 to 3.15 times the peak. That leaves no margin. W
 | 4 | 0.59 to 0.68 | 2.4 to 2.9 | 1.8 to 2.1 |
 
 Indexers have not run on separate machines, nor beside a peak.
+
+## Rules in detail
+
+Each indexes and hashes the whole log of its cell, and no other. Every cell needs one, and a second on another machine lets either fail. Its unit gets only idle CPU time and disk bandwidth; give it a volume apart from the log's. Commands and the console then ask one indexer of each cell, which first indexes what is new, and merge the answers exactly. `--index DIRECTORY` and `--offline` still use an index of your own.
+
+| Event | Result |
+|---|---|
+| An indexer is down, silent or over 10 s behind | The cell's next one answers. It is not ready while it is behind. |
+| No indexer of a cell answers | Results name that cell. A following export goes on with the others, and later catches up. |
+| Its index is deleted or damaged | It rebuilds it from the log. |
+| Indexers are added or removed, or cells are merged | An export's checkpoint stays valid. After a merge or a return to one index, it can repeat `file_upload` events. |

@@ -33,3 +33,9 @@ A lost proxy's session stays listed, and costs the leader 5 s. If it is lost dur
 **Tests.** `TestOverlappingWritersMoveToOneSlot` failed before the change with a closed connection. `TestJointReplayModel` was written after the mechanism. It runs two to five machines with
 random delays, without a fault and with each of six, and passed 3,000 seeds of each case. It fails if the joint replay, the first or third wait, or the leader's wait before its commit is removed.
 The last of those mutants survived until the model's trigger wrote a file.
+
+## Rules in detail
+
+A second, simultaneous login hands the first off (rule `visit`) and attaches to its slot. If that fails, as without a free slot, both stay on emulators, take turns, and see each other's writes, but not each other's processes. Until one writes, they move to a slot as soon as one is free, provided that all can. After that they move when one escalates: up to eight replay into the new slot together, in the order of the log, and each is verified.
+
+A connection that diverges, does not join within 5 s, or is beyond its transcript's limit, stays behind. All others do if one then makes no progress for 5 s, or if a third-party decoy has writes. The slot gets their writes as deltas, and they close at their next command after a write.

@@ -41,3 +41,40 @@ The pool sends a second request after 100 ms and leaves the first one pending. C
 - While a decoy applies backpressure, nothing reads the session's socket, so a close goes unnoticed and the slot would leak. The relay sends heartbeats on that socket while it is blocked.
 - A slot's release travels on the control connection and could overtake its open. The agent therefore lets an open finish even if the lease has ended, and releases afterwards.
 - At 17 handoffs a second, ten minutes of retained slots are 10,200, more than the 6,000 that exist. If only escalations could evict them, speculation would stop after six minutes. Speculative followers may evict idle retained slots too.
+
+## Rules in detail
+
+A lease is one session's connection to one decoy. A slot ends with its last lease, unless a visit retains it. A speculative lease can be evicted until its claim is acknowledged.
+
+For each tier, persona and protocol, a proxy uses six agents (more where agents outnumber proxies), and dials others on demand. It prefers, in this order:
+
+1. a decoy with capacity, on a host that answers, and that needs no eviction;
+2. another machine than the session's other cheap decoys;
+3. for a cheap decoy, its own `machine`;
+4. a host whose opens are not unusually slow;
+5. low occupancy and, for a full machine, low CPU utilization.
+
+After a refusal, or at most 100 ms without an answer, it asks the next, up to four.
+
+A speculative follower that keeps up shares packets with others, and so lags by up to 45 ms until it is claimed. Messages of 8 KiB or more have a separate connection, so they never delay a keystroke.
+
+A proxy reaches an agent with the same `machine` through the agent's Unix `socket`. Certificates authenticate both, and nothing is encrypted. The agent passes it connections to its bundled hosts, and only opens and ends leases.
+
+The default socket is abstract. If the two have different network namespaces, set `socket` to a path that both can reach. Otherwise the proxy warns and uses TLS over TCP.
+
+| Failure | Full machine, not speculative | Other leases |
+|---|---|---|
+| A connection is reset | Continues | Continues |
+| Agent or host exits | Fails at once | Fails at once |
+| Agent or host is paused or cut off | Waits for the grace period | Fails after 2 s |
+| Proxy exits, is paused or is cut off | The agent keeps it for the grace period | Kept for a third of it |
+| The decoy hangs | Fails after 13 s; the slot is destroyed | An emulator's fails after 3 to 5 s |
+| The slot's database hangs | Fails after 13 s; the slot stays | The same |
+| A session panics | Fails | Fails |
+| An external server closes, and its port then refuses | Fails; ends if its running command may have stopped the server | Fails |
+
+A slow command is no hang. After 3 s without output, the host probes the emulator or the slot's first process, and only a missing answer counts. A database is hung while one of its processes is stopped, or while it is idle and answers no new connection. An open that a host leaves unanswered is freed after 35 s, and the host gets no more while 64 are that late.
+
+If a host sends nothing for 15 to 60 ms after a request, the proxy probes it. The host is *suspect* from the probe's timeout (10 ms to 1 s, by its measured round trip) until its answer. New leases avoid it, and its followers get a competitor. After `sessions.failover_timeout`, so do its primaries. Suspicion alone ends no lease.
+
+A cheap external host that accepts no data for 5 s is treated as dead. A full one gets the grace period.

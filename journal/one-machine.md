@@ -44,3 +44,9 @@ failing, and the watchdog does not take a stopped server for a hung slot.
 
 `BenchmarkLateServer`, on eight cores of a busy AMD EPYC VM: the first PostgreSQL session in a shell's slot took 0.21 to 0.24 s, and MariaDB's 0.19 to 0.30 s.
 Under more load they took up to 0.62 and 0.39 s. The shipped role's seed adds about 90 ms to PostgreSQL, and 30 to 190 ms to MariaDB, also in a slot from their own pools.
+
+## Rules in detail
+
+`ps` and `ss` show a server for each port of the address, on emulators and in slots. A database is imitated until the visit first uses it: by a login, a local client, a forwarded connection, or a command that names its files. It then starts in the slot, which delays that use by about 0.3 s. `ps` shows it as recently started, and `ss -p` does not name it. `systemctl` stops and starts it. A local client needs the password of the account's latest login, or else the persona's first; on the Unix socket, root and the server's user need none.
+
+Logins that overlap take the slot; connections that do not log in take none. A visit that began before a service was added keeps its own machine.

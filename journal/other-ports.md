@@ -30,3 +30,12 @@ cost them 5 s, and logged nothing. The price of the limits is that a fast scanne
 The brief's 460 decoys took 453 generated lines. `examples/fleet.yaml` has 61. YAML anchors cannot number names, and
 a template language would hide the lines of mistakes. Numbering all copies from 1 to 400 would rename decoys on other hosts
 when one count grows, and so end their visits. Names therefore have one number for each counted level.
+
+## Rules in detail
+
+The limits of probes on each proxy:
+
+| Limit | All sources | One source |
+|---|---|---|
+| Open probes | An eighth of `connection_limit` | A quarter of that |
+| Probes a second | 500, after a burst of 1,000 | 50, after 250 |

@@ -27,3 +27,18 @@ One run of `peak.yaml` at scale 1, over twice what an idle 32-core AMD EPYC VM c
 
 No signal comes from full hosts, so on machines of their own their overload sheds nothing. Restores have no priority over new connections.
 A waiting connection whose client has left is noticed only when it is admitted or refused.
+
+## Rules in detail
+
+A proxy measures how long the opens of cheap decoys and the syncs of the log queue. Established sessions and their handoffs are never shed.
+
+| Median delay of opens, or of syncs | The proxy |
+|---|---|
+| 10 ms, or 40 ms | Reserves no follower, opens no spare voter, opens competitors later, and starts a replay only at a debt of 200 ms, or 30 ms if a trigger may come next |
+| 20 ms, or 80 ms, for 1.6 s | Also admits connections only as others end. The newest goes first, sources take turns, and one that has waited 8 s is refused. `health` and the metric `overloaded` report that |
+
+A proxy that uses a whole core, on a machine with a CPU load of 50%, already limits admission at a delay of 5 ms, and keeps its followers. One that uses under a quarter of a core sheds nothing. Pacing follows slow full machines, and discards those latencies 5 s after the last slow replay.
+
+A session has one goroutine, which reads from the attacker; shared workers write the replies. A saturated proxy finishes
+exchanges before it starts more. Proxies, agents and cheap hosts adapt `GOMAXPROCS` to their load, unless it is set.
+`go doc ./internal/node/proxy` lists the stages and locks.

@@ -123,3 +123,7 @@ live latencies were dropped, and cheap replies came about 2 ms early. The bound 
 
 The upper bound still touches the limit. From 14 s after 20 s at 14 times the load, one run at scale 0.6 had 0.670, with bounds of 0.626 and 0.714, and cheap replies were
 the slower ones. It ran on 8 cores beside other labs at a load average of up to 90, so that cause is not isolated.
+
+## Rules in detail
+
+A class of input is, for a command, its forks, pipes and programs. The model learns from replays and from the first 16 commands after each handoff. Those count up to 15 ms above the slowest replay of their class. Handshakes use the samples of the persona alone.

@@ -58,3 +58,18 @@ control loop between the attacker and the agent.
 The first spliced SMTP session hung after `DATA`: the agent's new adapter was still
 waiting for a greeting that the proxy had sent long before. The agent now ends that
 exchange with an empty message.
+
+## Rules in detail
+
+| Field | Towards the attacker |
+|---|---|
+| SEQ, ACK, SACK blocks | Shifted by the difference between the two connections |
+| Timestamps, TTL, traffic class, IP ID, flow label | Continue the proxy's values |
+| Window | Rescaled; at most 1 MiB or its earlier size |
+| Payload | Split to the attacker's MSS |
+| Other options, urgent and ECN flags | Removed |
+
+Input is logged before it is forwarded, and a reply waits until it and that input are durable. A retransmission is overwritten
+with the logged bytes. `sessions show` prints `packet splice started` and then both directions, unparsed.
+
+A splice also waits until SMTP is not inside `DATA` or `AUTH`, and the attacker has acknowledged all output.

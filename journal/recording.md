@@ -34,3 +34,15 @@ The peak has 17 escalations a second, which gives 0.45 to 0.55 cores. The full h
 ## Duplicates
 
 Programs of inputs with the flag `Repeated` are dropped, and a failover's replacement skips the files of its replay. A test showed that an input sent to an already dead primary had that flag, and so was recorded nowhere. Only answered inputs have it now: an interrupted command can appear twice, since it did run twice.
+
+## Rules in detail
+
+An event's `cause` names the session's connection to the machine (`leg`), and counts its commands (`input`, absent if unknown). A program, and a file that it writes, belong to the command that started it or its ancestor, even after later commands or logins. A process that starts its own session belongs to the latest command.
+
+Views show a machine's reports only once it has been promoted, so they omit a handoff's loser, and a slow machine's run of a command that the attacker saw fail. The log has both. A replay after a failover repeats none. The programs that start after a [restore](../docs/visits.md#archives) belong to the session with its `restore` event.
+
+Before the handoff, the bundled emulator reports the files that each command has written, without programs. It includes 256 KiB of content a reply and 16 MiB a session. After 8 versions of a file, it reports one only when a later reply has not written it.
+
+A slot reads a file within a second after it is closed, before it runs, and when the visit ends.
+
+A source that is past a quarter of its host's 256 MiB leaves 128 MiB to others. The agent accepts only events about that host's own sessions.

@@ -49,3 +49,31 @@ A rootless lab has no delegated cgroup, so limits had to work without one. `RLIM
 ## Databases
 
 A shared server would show other sessions' databases, and would run `COPY ... PROGRAM` outside the slot. Each slot therefore has a server, started from a cached tar archive. Small WAL segments and redo logs keep the files to 31 MB for PostgreSQL and 24 MB for MariaDB. Either starts and stops in about 125 ms. PostgreSQL refuses to run as root, and a rootless sandbox has one user id; that id is mapped to `postgres`, and the guest gets its capabilities through the ambient set.
+
+## Rules in detail
+
+- The address's host name, boot time, load, daemon PIDs, file times, login history and `eth0` with its traffic, and the emulator's PIDs and `mktemp` names.
+- The address's [hardware, users and bait](../docs/personas.md#variety-and-roles), or else four CPUs, 8 GB of memory and a 40 GB disk, on any host. The kernel version is the persona's, which learns that of the image's `/boot`, except on a whole machine.
+- Counters of memory, disks, interrupts, pressure and open files in `/proc` that no other slot affects.
+- Its own address and login name. An unknown SSH user gets an account, and an unknown SQL user becomes a superuser.
+- The login shell that its visit has set. Until then an account of the image gets bash, even one with `nologin`, except from a real sshd.
+- Imitated kernel threads and daemons, and the [servers of the address](../docs/visits.md#several-services). `systemctl` is a script that really runs a unit's `ExecStart`.
+
+| Resource | Mechanism |
+|---|---|
+| Namespaces | User, mount, PID, UTS, IPC, network, cgroup and time |
+| User ids | 65,536 per sandbox, from 805,306,368; never the host's root |
+| Capabilities | Root keeps 11, without `CAP_SYS_ADMIN`, `CAP_NET_ADMIN` and `CAP_SYS_PTRACE`. The machine performs `chattr +i` and `hostname` for it. |
+| System calls | seccomp refuses nested user namespaces, BPF, io_uring, keyrings, memfd, perf, userfaultfd, 32-bit ABIs and unusual socket families. |
+| Network | `eth0` has no peer. |
+| Disk | 1 GiB of changes and 65,536 inodes, plus 124 MiB in `/run` and `/dev`, all in host memory |
+| Processes | About 1,024, with threads |
+| cgroup | At most 2.1 GiB of memory in all, with files and kernel objects; 1,136 tasks of all users; four CPUs, with the weight of one program |
+| Memory | 1 GiB, polled, with socket queues, descriptors, and the capacity of pipes and of closed Unix sockets that still have a peer. The largest process is killed. |
+| CPU | A slot gets only idle time past half a core on average, or while busy slots outnumber half the cores. Sources share that time. |
+
+Processes can exceed their 1 GiB for up to 5 s, within the limit of the cgroup. With `--real`, the PIDs of the processes of sshd are translated instead of equal.
+
+A slot has one user id, which owns all files, so `chown`, `su`, cron jobs and `chattr +i` fail, and `--real` is refused. As without `/dev/fuse`, load, memory, the kernel's counters and `/proc/sys/kernel` are the host's, `eth0` has no traffic, `/sys` is read-only, and UUIDs escalate. Logins other than `root` start on demand, without IPC limits. A busy program's low priority is permanent, and ineffective with scheduler autogroups.
+
+`make guest && go test -tags embedguest ./internal/decoy/full -run '^$' -bench .` measures CPU time. On a 32-core AMD EPYC VM, a replayed command takes 4.6 ms, reset included. Starting and destroying a sandbox takes 18 ms, and a database server about 100 ms more.

@@ -56,3 +56,21 @@ make `rm` ask a question.
 - **An sshd host looks like the sandbox.** With OpenSSH in the sandbox, 149 of 158 checks passed, and
   157 once its per-connection processes were modelled. Against a plain sshd with Debian's default user
   prompt, 122 pass: the rest are that prompt, `w` and `env`.
+
+## Rules in detail
+
+Each change of a file, an account or a login record enters the [visit's log](../docs/visits.md) before the reply that shows it. A later emulator has the first 64 KiB of each file, and the size,
+line count and SHA-256 of a larger one. A write beyond the log's quota escalates, or else fails with `No space left on device`.
+
+| Unsupported beyond | Value |
+|---|---|
+| Stored contents | 512 KiB a session, and up to 64 MiB from a shared 256 MiB. A larger file keeps its size, line count, SHA-256 and first 32 KiB |
+| Files | 8,192 and 1,000 MiB; for a write to `/dev/shm`, 4,000 and 60 MiB; to `/run`, 3,000 and 48 MiB |
+| Path of a changed file | 4,095 bytes |
+| Processes | 128 |
+| Work for one input | 512 MiB, or about 32,000 commands, or 2 s |
+| Memory of running commands | 1 MiB a session, and up to 32 MiB from a shared 256 MiB |
+| Nesting | 256 statements or operators; 64 directories |
+| Regular expression | 1,024 bytes, 32 groups, and 4,096 instructions with its repetitions expanded |
+| Command line | 8,192 punctuation characters |
+| Variables | 4,096 and 2 MiB |

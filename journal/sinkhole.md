@@ -39,3 +39,11 @@ The replies are one function of the destination and the input, in `decoy/fakeser
   A replay now waits for a forwarded connection's output before any later input.
 
 A request without a reply, in a connection that is open at the handoff, can still be reported twice.
+
+## Rules in detail
+
+Each address has its own mail greeting and web server name. Other UDP ports, and packets from raw sockets, are refused in a slot and time out on a host.
+
+A slot's sinkhole has no permanent listener: it opens one for each `connect` or `sendto`, until that client arrives. It holds up to 32 connections, each for 5 minutes. After 10,000 such calls, a slot makes 1,000 a second.
+
+Outside slots, an agent's hosts share 200 new sinkhole flows and 2,000 logged packets a second, and 16,384 open flows. The excess is only counted. Ports other than 25, 53 and 80 get 50 of those new flows, and each of their SYNs is a `blocked` event too.

@@ -76,3 +76,36 @@ The loss of the host still closes the connection, but the next login continues. 
 - 36 visits, 6 of them MariaDB, incremented a counter for 160 s through 24 kills, pauses and partitions of full hosts, agents and proxies. 1,609 connections read a correct value, none an old one, and 12 failed. 95 restores were offered, and all 36 visits were served at the end.
 - [restore-storm](bugs/restore-storm.md): 180 of 180 logins were served, where 3 had been.
 - A lab of 8d213c5 with a suspended shell and a suspended MariaDB slot was started with this build. Both were archived, and both read their data after one of the hosts had been killed. That was one manual run.
+
+## Rules in detail
+
+A second after a written visit's last connection, its bundled host takes a snapshot of the slot, and a proxy [stores](../docs/visits.md#storage) that as the visit's archive. It does the same for a sole connection that has been idle for 2 to 4 s, unless a replay could restore that. The snapshot freezes the slot's running programs with `ptrace`, for about 3 ms in a small shell and up to 0.2 s in a database. It is repeated if a sleeping program wakes, shortens no blocked write, and yields to a login or an input. PostgreSQL with an unlogged table is restarted for it, with the settings that it had; once a local client has connected, that waits until the visit's programs have ended. What the host's disk does not take passes through its memory, up to 256 MiB at a time. The archive is current until the slot's next output. `slots_unarchived` counts the visits that are connected or wait for one, and `slot_archives_total` the outcomes.
+
+A login restores a current archive on another host if its slot is gone, or if its host is still silent 1 s after the connection began. The old slot then never answers again. A host that returns before that keeps the visit and its programs. The copy has what a [suspension](../docs/visits.md#suspension) keeps. If programs or a server were running, it shows a reboot, and a database recovers its committed rows. The hosts need the same `real` setting and privileges, and images with the same packages and accounts.
+
+A host runs one restore for every two processors, the oldest connection first, and meanwhile refuses speculative followers. Logins wait for as long as its queue advances, up to 10 minutes. Restores from archives take at most a quarter of a `session_limit`.
+
+A bundled host moves an evicted visit to its disk, and restores it at the next login, in 0.1 to 0.4 s for a small one. It keeps files with their
+modes, owners, times, attributes and links, deletions, the host name, a database's rows, and a controller's memory. Inode numbers, change and
+birth times, network and server counters, the `update_time` of InnoDB tables, and the PIDs of a server's processes start anew. A statement that outlived its connection is rolled back. `slots_suspended` counts these visits.
+
+The files are in `data/NAME/slots` beside the deployment file, or in `NAME/slots` under the host's `directory`. They take at most 16 GiB and a
+quarter of the file system, and each at most an eighth of what remains. They need the [layers](../docs/full-machines.md#the-image) that they were made on.
+A bundled guest keeps them in an eighth of its memory, until its reset.
+
+A suspension cannot hide the loss of:
+
+- a running program, cron's schedule or an IPC object;
+- a changed configuration of a server, including `SET GLOBAL` and `ALTER SYSTEM`;
+- in MariaDB, a `MEMORY` table, the cache of a sequence, a configured replica or a prepared XA transaction;
+- a renamed device node.
+
+A slot with any of these stays in memory until no other can yield, or its host stops. It is then shut down, and the host logs the reason. Its programs get
+`SIGTERM`, and `SIGKILL` after 3 s (20 s with a database). The next login finds the files on a rebooted machine, with a new uptime, `boot_id` and entry in `last`.
+That applies `/etc/hostname` and the server's configuration, and starts enabled units, `/etc/rc.local` and `@reboot` jobs. Settings in memory revert, and a sequence skips its cached values.
+A server that the visit has broken stays down. So does one that would lack the rows of a `MEMORY` or unlogged table after it was killed.
+
+If the host's process crashes, each sandbox shuts down in the same way and waits for `return_ttl`. The next process saves them before it serves.
+A controller's memory is written to the directory before each reply. A unit of your own needs `KillMode=process`.
+
+A whole machine is never saved.

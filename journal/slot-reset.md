@@ -63,3 +63,11 @@ PostgreSQL is never reused. A temporary table leaves its name in dead catalog ro
 A lazy slot used to greet without a sandbox, so a committed handoff could wait for a start, or fail. Now only a speculative slot is lazy, and its claim returns once it has a sandbox. Speculation takes only what exceeds the reserve and otherwise waits for a start, of which two run at once. Starting at nice 10 had shown no gain and holds kernel locks for longer, so it was removed.
 
 **Later.** MariaDB is no longer reused, and a reset skips inode numbers: see [journal-28](bugs/journal-28.md).
+
+## Rules in detail
+
+Each machine reserves eight ready shell slots and one of each server for escalated sessions. Speculation never takes them. Its replays run after other work (Linux 6.12).
+Under load, a pool grows to twice the recent peak of slots that were taken and not yet replaced, up to 36 shell slots or nine of a server. It shrinks within minutes.
+
+A slot that answered an attacker is destroyed. So is every server's. A shell that only replayed is [reset and reused](slot-reset.md) if every
+input was emulated, nothing used the network or IPC, it created at most about 50 files, and after removing its processes and files it equals its state after boot.

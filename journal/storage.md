@@ -72,3 +72,25 @@ downloads the index.
   which then stayed local for ten minutes. The tests now seal by age.
 - A second read path, added for speed, did not report its reads. Sessions then seemed to exceed the read-ahead bound, and
   stored 1.38 bytes per byte. The size limit in `TestUploadIsStoredOnce` caught it.
+
+## Rules in detail
+
+1. It is sealed at 128 MiB or 10 minutes.
+2. If samples shrink by 15%, a verified Zstandard file replaces it.
+3. It is verified and uploaded with its index.
+4. After `local_retention`, the node downloads both objects and checks every batch. It uploads damaged ones again, and only then evicts its copy.
+5. Five minutes after `retention`, the node deletes what remains. With an archive, only evicted segments expire.
+
+| Event | Result |
+|---|---|
+| The archive fails | Segments stay local. Reads that need it are reported as incomplete. |
+| A node loses its disk, stays down or leaves | It or another node downloads the archived indexes, and rebuilds damaged ones. |
+| A local segment is damaged, or older than its object | The node serves the object. An upload never removes a batch from an object. |
+| An evicted segment's object is damaged or missing | The read that finds it starts a repair from the other copy. Past `retention`, the segment expires. |
+| One copy expires first | The file `expired` keeps repair from restoring it, until `retention` is raised. |
+| Both copies are lost | `health` and all analysts' commands report it; see the [runbook](../docs/runbook.md#storage). |
+
+Each node's `manifest` file lists other nodes' batches, and running proxies name theirs, so a loss is detected while either survives.
+That includes batches that a longer `retention` or a returned disk has restored, from the time that all nodes answer.
+
+To read archived segments without a cluster, download a node's objects into its `directory` and use `--offline`.

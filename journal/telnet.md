@@ -67,3 +67,11 @@ Both saturated the cores and missed the stated load, so only the ratio says some
 The sessions that ended with a proxy had not logged in. The killed full host ended 1 and 6 of its own. An earlier run at a load average of 200 had no violation either,
 but three handoffs missed their 5 s while a killed full host restarted on the same kernel. We did not find out why.
 The fleet's features were not measured at the peak's load.
+
+## Rules in detail
+
+For the sake of bots, the server differs from the real one:
+
+- It shows the prompt to a client that types instead of negotiating, or that is silent for 2 s.
+- It keeps a password and commands that are sent ahead of their prompts.
+- A line can end with CR LF, CR NUL, CR or LF. Eight-bit input is kept, and no urgent data is sent.

@@ -54,3 +54,24 @@ An agent also owns visits. While one was paused, writes of healthy cheap session
 third owner, or 1 s until it gave up a segment's holder. A shorter timeout for segments would repeat writes whenever a disk is slow. A slow write now asks
 the owners for views, which need no sync, and changes its holder if one is 80 ms late. The longest stall of a healthy session fell to 0.16 s (one run, at a load average of 43).
 A login still waits until an owner counts as silent, so that time fell from 500 to 200 ms.
+
+## Rules in detail
+
+A primary fails if its process dies, its link stays down, or its host finds it hung. A replacement in the
+same tier then replays the transcript, and cancels the read-only PostgreSQL statements that the attacker canceled.
+
+If its host stays [suspect](../docs/decoys.md#suspect-hosts) for `failover_timeout`, each session that waits for it is replayed while the primary stays.
+The primary fails only once that replay is verified, so a wrong suspicion or a divergence ends no session. A slot is replaced only by a free one,
+and only while the visit's owners confirm that no other connection uses it. The old slot may still run the unanswered input, but can neither answer nor be saved.
+If the replay prints another time than the attacker saw, such as a file's, the session waits for its slot.
+
+An external host has no watchdog. After 3 s without any reply to a command, one other decoy replays the session: on the cheap tier if it has only read,
+and otherwise if a machine is free and all of its commands are deterministic. If that
+answers and the primary stays silent for another second, the primary is hung.
+
+A replay is no backup of a full machine, because a background job or a stored clock value is in no reply. A lost slot is
+therefore replayed only if no other connection used it and `internal/protocol/shell/determinism` knows every command: file utilities and
+plain SQL that store no volatile value, SMTP, Modbus, and S7comm except for setting the clock. No two channels may have been writing the
+same file at once, and no open PostgreSQL transaction may have shown its time. Otherwise the session closes, as on a crashed server.
+
+It also closes if no replay matches within a minute, after five decoys in a row fail (those that fail together count once), or if none accepts it within 10 s of its start.

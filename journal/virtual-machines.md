@@ -44,3 +44,13 @@ The first reserve had a bug that only varied sessions showed. With one slot a ho
 ## Holds
 
 A hold of 250 ms is about two opens and 40 commands of an ordinary machine, so a VM's hold grows by what these take beyond that. A term for the replay debt was rejected: it would turn a long transcript on a fast VM into a stall of 30 s. Other hosts are not measured, so that overload cannot lengthen their holds.
+
+## Rules in detail
+
+`go test ./test/vm -run '^$' -bench .` ran both loads of 1,000 against stand-ins on a 32-core AMD EPYC VM, with a reset of 0.7 s. All visits were handed off.
+
+A libvirt domain is refused if it could bypass containment (another interface, `<hostdev>`, `<vsock>`, `<shmem>`, a character device on the network, a device in `<qemu:commandline>`) or keep files (a writable `<filesystem>`, a writable disk outside the snapshot). Without KVM, QEMU before 8.1 emulates all processors on one core. A VM with slots drains after three failed probes, 20 s apart.
+
+The agent times opens and SSH commands on each VM. If two opens and 40 commands take over 250 ms, holds grow by the excess, up to 30 s.
+
+An agent keeps a quarter of its whole machines free, and more as demand rises, by resetting followers and idle visits without writes. An idle visit with writes is reset only for a session that finds no free machine, or in a storm: once eight sessions take machines within the time of one reset. Speculation always leaves half of them clean. Without slots, a session waits up to 5 s for a busy pool.

@@ -122,3 +122,25 @@ for as long can [still cause that one](bugs/single-agent-1.md), if the former in
 
 After both fixes, a build with tracing passed 45,673 further seeds of `TestModel`, 20,796 of the variant and 8,207 of `TestModelOfCellTransfer`.
 Both tests also passed 100 of 100 runs with their default seeds.
+
+## Rules in detail
+
+Three agents, chosen by rendezvous hash from all or from the [cell's group](../docs/cells.md#what-goes-where), own each visit's record. A majority has synced each write on an emulator, and each connection's first write in a slot, before its reply. Two agents have three witnesses as further owners, so that any two of the five can fail. These are switches, then proxies, and at most one controller, on machines without another owner if possible. With too few nodes, or if a machine would have three owners, there is one witness.
+
+| Event | Effect on a visit |
+|---|---|
+| A minority of the owners fails or is cut off | None, unless both copies of a [file](../docs/visits.md#storage) are among them. Then logins wait |
+| A proxy reaches no majority of the owners | Its emulators, new writers and sessions that have failed over wait. Logins wait, and close after 50 s |
+| A proxy is lost, or a session moves to another | None. The former proxy can no longer change the visit |
+| An owner's process restarts | None |
+| An owner reboots, or returns with an old or empty directory | It counts toward a majority once it has caught up from the others, typically within a second. If one of them is down too, the visits that both own wait for it, for at most `return_ttl` |
+| The slot's agent restarts, or loses its link to the host | A bundled host keeps the slot for `return_ttl`. A virtual or external machine is reset |
+| The slot's host is lost or silent, and the archive is current | The next login restores the archive on another host |
+| The same without a current archive | Logins wait up to 50 s. A bundled host that stops or crashes [saves](../docs/visits.md#suspension) its slots; a reboot loses those in memory |
+| That host returns with an old copy of its directory | The slots that have changed since are discarded |
+| The last copy of a confirmed write is destroyed | The visit is refused until `return_ttl` after its last served connection. One without writes starts over |
+| Agents are added or removed | Records and files move to the new owners. For `return_ttl`, proxies also ask the previous ones. `config apply` refuses to remove a majority of a visit's owners in that time, unless those agents run and have no visit, or `return_ttl` becomes `0s`. If a second previous owner fails, logins wait unless the proxy has listed its visits since the removal, or if only it has the visit |
+
+An owner keeps records, with up to 4 KiB of the latest deltas, in `visits.db` in its `directory`. It renames a damaged one to `visits.db.damaged`. Further deltas and archives are checksummed files in `visits`, on two owners on different machines. Owners never unpack them, and delete them when the visit expires, or up to a day later if a fault has cut a connection off from them. Both are synced before the reply, so a visit survives a power loss of all its owners.
+
+Three proxies repair each group of owners, and others do if those fail or the owners have changed. They copy a file again if an owner has lost or damaged it, or has been unreachable for 10 s. That includes a file whose write still waits for a majority.

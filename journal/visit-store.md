@@ -98,3 +98,22 @@ It was written after the mechanism's first version, and before its first run. It
 - in 1 of 100,000, a voter that won although its timer's write had followed another connection's, unlike in the log.
 
 Six mutants of the deltas' code are part of `TestSimulatorFindsMutants`.
+
+## Rules in detail
+
+A replay moves a session, and never stores data. An emulator describes each change as a delta, which no trusted node parses.
+
+1. The primary's deltas are appended to the [visit's log](../docs/visits.md). A later reply waits for their commit, at the same time as for the capture log.
+   A delta waits for a vote, and input waits while 4 MiB are uncommitted.
+2. A cheap session takes input and appends only with its visit's token. It first gives its emulator the deltas of other connections,
+   which enter the transcript, so that followers apply them at the same offset. Only a slot gets the contents of large files, streamed from the log.
+3. A follower also gets the primary's deltas. It takes their times and volatile contents, and [compares](../docs/full-machines.md#the-state-check) its files and
+   its shells' directories with them. A slot does that once: at the handoff, or before a command, job or transfer that may still run then. That check travels ahead of the next input. A difference is a divergence. A command that is still running at
+   the handoff is verified only by its output.
+4. An emulator can replace another only if it has emitted the same deltas. Only its further ones are appended.
+5. A handoff makes its slot the visit's by compare-and-swap on the log's version, once that has acknowledged all deltas, and before its first byte.
+   That takes one round, since the owners give their promise when the replay starts. A successor whose checkpoint precedes the handoff undoes it.
+6. A session that leaves a background job is handed off at its close. Otherwise, or without a slot, the emulator hangs up its terminals, describes the surviving jobs in a delta, and finishes commands that may write, for up to 10 minutes.
+
+A session escalates at half of its visit's quota or of its transcript limit. A third-party decoy emits no deltas, so its visit is
+[pinned to it](../docs/visits.md#limits).

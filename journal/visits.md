@@ -108,3 +108,7 @@ response yield the password's SHA-1, with which the leg logs in.
 
 `any_password` is refused for challenge logins, which reveal no password to remember. Each proxy first judged guesses itself, so
 two within one round trip were both accepted. A veto by either owner could refuse both, so the first owner judges.
+
+## Rules in detail
+
+Once a visit has a slot, the image's own sshd also judges each valid SSH credential, for the attacker's address: `AuthorizedKeysFile`, `StrictModes`, `AllowUsers`, `PermitRootLogin`, `AuthenticationMethods`, and PAM's account rules such as an expiry or `/etc/nologin`. A change of `sshd_config` counts after `systemctl restart ssh`, but not after a reload. If sshd cannot run or takes over 10 s, or in a rootless lab, the credential alone decides. Before the visit has a slot, an emulator applies only the default key files and `StrictModes`.

@@ -57,3 +57,14 @@ proxy now watches how long cheap decoys take to open, and sheds substitutes, spa
 | With shedding and the ordering fix | 73 ms | 1.7% | 92% |
 
 The two changes were not measured apart.
+
+## Rules in detail
+
+A risky input goes to the primary and two voters. From the paced release time on, the first reply with no giveaway wins,
+and the primary's is preferred. If none arrives by `vote_deadline_ms`, the primary's is sent. A reply is judged
+whole, unless it is still unfinished at the deadline. If a PostgreSQL client flushes, each part is judged before it is sent. A voter whose reply differs
+from the delivered one is replaced.
+
+Voters open at the first risky input and then rest until the next, unless catching up would take half of the deadline.
+An emulator gets its backlog at once, except for keys. A session that has needed substitutes keeps up to two spares. Voters are released
+after an idle minute or 256 KiB of input.
