@@ -74,7 +74,7 @@ stateDiagram-v2
 ```
 
 A follower is promoted once it has been sent every input, every finished exchange is verified, its output in each
-unfinished one starts with the delivered bytes, its [state matches](../docs/architecture.md#a-visits-writes), and its claim is acknowledged. The commit record is durable before the
+unfinished one starts with the delivered bytes, its [state matches](visit-store.md#rules-in-detail), and its claim is acknowledged. The commit record is durable before the
 new primary's first byte is sent, and the old primary is closed after that.
 
 **Order.** A replay omits idle time, but no input overtakes a running command. The follower must first have printed what the
