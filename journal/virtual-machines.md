@@ -49,7 +49,7 @@ A hold of 250 ms is about two opens and 40 commands of an ordinary machine, so a
 
 `go test ./test/vm -run '^$' -bench .` ran both loads of 1,000 against stand-ins on a 32-core AMD EPYC VM, with a reset of 0.7 s. All visits were handed off.
 
-A libvirt domain is refused if it could bypass containment (another interface, `<hostdev>`, `<vsock>`, `<shmem>`, a character device on the network, a device in `<qemu:commandline>`) or keep files (a writable `<filesystem>`, a writable disk outside the snapshot). Without KVM, QEMU before 8.1 emulates all processors on one core. A VM with slots drains after three failed probes, 20 s apart.
+Without KVM, QEMU before 8.1 emulates all processors on one core. A VM with slots drains after three failed probes, 20 s apart.
 
 The agent times opens and SSH commands on each VM. If two opens and 40 commands take over 250 ms, holds grow by the excess, up to 30 s.
 
