@@ -77,6 +77,8 @@ The test had paused the wrong decoy host. The lock was removed.
 
 ## Rules in detail
 
+The two filters:
+
 | | `ebpf` | `nfqueue` |
 |---|---|---|
 | Needs | `CAP_BPF`, `CAP_PERFMON` and `cls_bpf` in addition | `xt_NFQUEUE` and `nft_compat`; works in a user namespace |

@@ -111,6 +111,8 @@ another, during `config apply` and `drain cell-1 --wait`. All 223 connections ha
 
 ## Rules in detail
 
+Where each part is placed. The cell of a shard is its home.
+
 | | Placement |
 |---|---|
 | A new connection | Its source and public address hash to one of 1,024 shards, which the cells share by their proxies' `weight`. The switch then [chooses a proxy](../docs/deployment.md#steering) in that *home* cell. A busy address thus uses all cells, and a visit one. |

@@ -120,6 +120,8 @@ said "invalid", with no exchanges. Not done yet: choose the start time after the
 
 ## Rules in detail
 
+What the checker tests for each promise:
+
 | Promise | Check |
 |---|---|
 | Capture log | All TCP bytes up to an input's end are synced, unchanged, on two machines before its reply begins. All acknowledged bytes reach two machines. |

@@ -61,6 +61,8 @@ exchange with an empty message.
 
 ## Rules in detail
 
+What the splice rewrites:
+
 | Field | Towards the attacker |
 |---|---|
 | SEQ, ACK, SACK blocks | Shifted by the difference between the two connections |

@@ -52,6 +52,8 @@ A shared server would show other sessions' databases, and would run `COPY ... PR
 
 ## Rules in detail
 
+A session sees:
+
 - The address's host name, boot time, load, daemon PIDs, file times, login history and `eth0` with its traffic, and the emulator's PIDs and `mktemp` names.
 - The address's [hardware, users and bait](../docs/personas.md#variety-and-roles), or else four CPUs, 8 GB of memory and a 40 GB disk, on any host. The kernel version is the persona's, which learns that of the image's `/boot`, except on a whole machine.
 - Counters of memory, disks, interrupts, pressure and open files in `/proc` that no other slot affects.

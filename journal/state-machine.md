@@ -74,14 +74,14 @@ stateDiagram-v2
 ```
 
 A follower is promoted once it has been sent every input, every finished exchange is verified, its output in each
-unfinished one starts with the delivered bytes, its [state matches](visit-store.md#rules-in-detail), and its claim is acknowledged. The commit record is durable before the
+unfinished one starts with the delivered bytes, its [state matches](visit-store.md#rules-in-detail), and the agent has acknowledged its claim, which protects a speculative lease from eviction. The commit record is durable before the
 new primary's first byte is sent, and the old primary is closed after that.
 
 **Order.** A replay omits idle time, but no input overtakes a running command. The follower must first have printed what the
 primary had printed by then. A write without output gets as long as it took on the emulator, plus up to 100 ms, or 2 s after a `sleep`.
 A bundled slot must then also answer a barrier, which it does once its programs have blocked, or after 5 s.
-On an external machine, the agent instead repeats the state check for up to 5 s.
-It answers one at each sleep of a command's first 2 s, and before Ctrl-C. After a divergence, a replay keeps the original delays.
+It answers one at each sleep of a command's first 2 s, and before Ctrl-C.
+On an external machine, the agent instead repeats the state check for up to 5 s. After a divergence, a replay keeps the original delays.
 At a prompt, Ctrl-C waits for the echo of earlier keys, and later keys wait for its prompt, each for up to 1 s.
 A slot's readline may complete a word or recall another line, so the emulator reports each inexactly edited line, and a slot retypes it.
 Replayed files get their original modification times; `stat` and `ls` show those as the change and birth times too, which Linux cannot set.

@@ -75,6 +75,8 @@ downloads the index.
 
 ## Rules in detail
 
+The life of a segment, and its failures:
+
 1. It is sealed at 128 MiB or 10 minutes.
 2. If samples shrink by 15%, a verified Zstandard file replaces it.
 3. It is verified and uploaded with its index.

@@ -101,11 +101,13 @@ Six mutants of the deltas' code are part of `TestSimulatorFindsMutants`.
 
 ## Rules in detail
 
+How the writes of a visit reach its log and its slot:
+
 A replay moves a session, and never stores data. An emulator describes each change as a delta, which no trusted node parses.
 
 1. The primary's deltas are appended to the [visit's log](../docs/visits.md). A later reply waits for their commit, at the same time as for the capture log.
    A delta waits for a vote, and input waits while 4 MiB are uncommitted.
-2. A cheap session takes input and appends only with its visit's token. It first gives its emulator the deltas of other connections,
+2. A cheap session takes input and appends only with its visit's token, which one connection holds at a time. It first gives its emulator the deltas of other connections,
    which enter the transcript, so that followers apply them at the same offset. Only a slot gets the contents of large files, streamed from the log.
 3. A follower also gets the primary's deltas. It takes their times and volatile contents, and [compares](../docs/full-machines.md#the-state-check) its files and
    its shells' directories with them. A slot does that once: at the handoff, or before a command, job or transfer that may still run then. That check travels ahead of the next input. A difference is a divergence. A command that is still running at
