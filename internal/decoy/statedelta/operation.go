@@ -77,6 +77,8 @@ const (
 type Attributes struct {
 	// Mode includes the file type.
 	Mode, UID, GID uint32
+	// HasExplicitMode is set after a chmod(2). Any other Mode depends on the machine. It is rendered, and not encoded.
+	HasExplicitMode bool
 	// A zero time stays as it is.
 	AccessTime, ModTime time.Time
 

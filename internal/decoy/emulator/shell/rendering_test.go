@@ -98,3 +98,13 @@ func TestRenderingsKeepNamesAndBinaryData(t *testing.T) {
 		t.Errorf("the differences are %q, expected %q", actual, expected)
 	}
 }
+
+// The agent repeats this check until a silent write has happened.
+func TestRenderedCheckNoticesAMissingChmod(t *testing.T) {
+	machine := renderVisit(t, "root", func(l *login) { l.expectOutput("cd /tmp; echo > default; echo > private; chmod 600 private", "") })
+	machine.expectEqualFiles()
+	machine.RunCommand("chmod 664 /tmp/default /tmp/private") // Another umask is no difference.
+	if actual, expected := machine.runScript(machine.checks), "/tmp/private has mode 664, expected 600\n"; actual != expected {
+		t.Errorf("the differences are %q, expected %q", actual, expected)
+	}
+}

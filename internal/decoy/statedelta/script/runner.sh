@@ -48,7 +48,7 @@ expect_removal() {
 	forget_tree "$1"
 }
 
-# PATH [SIZE [CRC-32]]. The trailer of gzip starts with that checksum.
+# PATH [SIZE [CRC-32 [MODE]]]. An empty one is not compared. The trailer of gzip starts with that checksum.
 expect_file() {
 	if is_obsolete "$1"; then
 		return
@@ -56,6 +56,8 @@ expect_file() {
 		printf '%s is missing\n' "$1"
 	elif [ -n "$2" ] && [ "$(stat -c %s "$1")" != "$2" ]; then
 		printf '%s has %s bytes, expected %s\n' "$1" "$(stat -c %s "$1")" "$2"
+	elif [ -n "$4" ] && [ "$(stat -c %a "$1")" != "$4" ]; then
+		printf '%s has mode %s, expected %s\n' "$1" "$(stat -c %a "$1")" "$4"
 	elif [ -n "$3" ] && [ -r "$1" ] && [ "$(gzip -1 <"$1" | tail -c 8 | od -An -N4 -tx1 | tr -d ' ')" != "$3" ]; then
 		printf '%s has another content\n' "$1"
 	fi

@@ -128,14 +128,17 @@ func (b *Builder) addAttributes(path string, a statedelta.Attributes) {
 		owner = fmt.Sprint(a.UID, ":", a.GID)
 	}
 	b.addLine(&b.commands, "set_attributes %s %05o %s %s %s", path, a.Mode&^statedelta.TypeMask, owner, formatTime(a.AccessTime), formatTime(a.ModTime))
-	switch {
-	case a.Comparison == statedelta.CompareChecksum && a.Size <= checksumSizeLimit:
-		b.addLine(&b.checks, "expect_file %s %d %08x", path, a.Size, bits.ReverseBytes32(a.Checksum))
-	case a.Comparison != statedelta.CompareNothing:
-		b.addLine(&b.checks, "expect_file %s %d", path, a.Size)
-	default:
-		b.addLine(&b.checks, "expect_file %s", path)
+	size, checksum, mode := "''", "''", "''"
+	if a.Comparison != statedelta.CompareNothing {
+		size = fmt.Sprint(a.Size)
 	}
+	if a.Comparison == statedelta.CompareChecksum && a.Size <= checksumSizeLimit {
+		checksum = fmt.Sprintf("%08x", bits.ReverseBytes32(a.Checksum))
+	}
+	if a.HasExplicitMode {
+		mode = fmt.Sprintf("%o", a.Mode&^statedelta.TypeMask)
+	}
+	b.addLine(&b.checks, "expect_file %s %s %s %s", path, size, checksum, mode)
 }
 
 // Finish returns the rendering of the operations.

@@ -150,7 +150,7 @@ func (n *Node) isInline() bool {
 }
 
 func (n *Node) getAttributes() statedelta.Attributes {
-	attributes := statedelta.Attributes{Mode: n.Mode, UID: uint32(n.UID), GID: uint32(n.GID), AccessTime: n.AccessTime, ModTime: n.ModTime}
+	attributes := statedelta.Attributes{Mode: n.Mode, UID: uint32(n.UID), GID: uint32(n.GID), AccessTime: n.AccessTime, ModTime: n.ModTime, HasExplicitMode: n.hasExplicitMode}
 	if n.content == nil || !n.HasType(TypeRegular) {
 		return attributes
 	}

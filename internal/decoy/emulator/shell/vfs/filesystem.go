@@ -207,7 +207,7 @@ func (f *FileSystem) SetMode(node *Node, mode uint32) error {
 	}
 	f.saveNode(node)
 	f.markChanged(node)
-	node.Mode = node.Mode&TypeMask | mode&0o7777
+	node.Mode, node.hasExplicitMode = node.Mode&TypeMask|mode&0o7777, true
 	f.reportChange(node)
 	return nil
 }

@@ -69,6 +69,8 @@ type Node struct {
 	// sequence orders a directory's entries by their creation.
 	sequence  int
 	isRemoved bool
+	// hasExplicitMode is as in statedelta.Attributes.
+	hasExplicitMode bool
 	// content is nil until a recorded file is opened.
 	content *content
 }
