@@ -55,6 +55,7 @@ func (c *cluster) testRootOverKernel(t *testing.T) {
 			"0\nkernel.panic = 7\n1")
 		// 2.5 GiB of the memory that the machine reports.
 		visitor.expectReply("sysctl -qw vm.nr_hugepages=1280; cat /proc/sys/vm/nr_hugepages", "1280")
+		visitor.expectReply(`perl -e 'rename "/var/cache", "/var/moved" or print $!'; touch /usr/bin/perl; stat -c %h /usr/bin/perl; ls -d /var/moved/apt`, "2\n/var/moved/apt")
 		randomValues[visitor.runLine("head -c 16 /dev/urandom | base64")] = true
 	}
 	if len(randomValues) != visitCount {

@@ -127,7 +127,13 @@ func (g *guest) mountOverlay(boot control.Boot, mounts map[string]int, archive i
 		names = append(names, name)
 		err = errors.Join(err, os.Mkdir(name, 0o755), attachReadOnly(mounts[layer], name))
 	}
-	options := "userxattr,xino=off,upperdir=upper,workdir=work,lowerdir=" + strings.Join(names, ":")
+	features := "userxattr"
+	if boot.OwnsKernel && archive == nil {
+		// These let a directory of the image be renamed, and keep its hard links. They need the
+		// machine's own root, and attributes that an archive lacks.
+		features = "redirect_dir=on,index=on"
+	}
+	options := features + ",xino=off,upperdir=upper,workdir=work,lowerdir=" + strings.Join(names, ":")
 	overlay := fileSystem{"/dev/vda1", "root", "overlay", unix.MS_NODEV, options}
 	if err = errors.Join(err, os.Mkdir("upper", 0o755), os.Mkdir("work", 0o755)); archive == nil {
 		return errors.Join(err, overlay.mount(), os.Chdir("root"))
