@@ -1,8 +1,11 @@
 package full
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/decoy/sandbox"
 	"decoysplice/internal/protocol"
@@ -57,6 +60,18 @@ func TestRootOnlyGlobalCountersExcludeOtherSlots(t *testing.T) {
 	} {
 		expectMatch(t, client.runCommand(command), expected)
 	}
+}
+
+func TestRootOnlySysinfoAgreesWithProc(t *testing.T) {
+	requireHostRoot(t)
+	client := logIn(t, startMachine(t, Options{}), "root")
+	client.expectOutput("echo MemTotal: $(($(getconf _PHYS_PAGES) * 4)) kB", client.runCommand("echo $(grep MemTotal /proc/meminfo)"))
+	// The fields are uptime, loads[0] and procs. The model keeps the load below 1 and the threads between 200 and 400.
+	client.expectOutput(fmt.Sprintf(`perl -e 'syscall %d, $info = "\0" x 128, 0; ($uptime, $load, $count) = unpack "q Q x64 S", $info; `+
+		`print int($uptime / 86400), " ", $load >> 16, " ", int($count / 200)'`, unix.SYS_SYSINFO), "34 0 1")
+	// The call that imitates that of bash gets no counters.
+	client.expectOutput(fmt.Sprintf(`perl -e 'print syscall %d, $info = "\0" x 128, 76'`, unix.SYS_SYSINFO), "-1")
+	client.expectOutput("cd /usr/bin; LC_ALL=C; diff <(printf '%s\\n' *) <(ls); enable | head -2", "enable .\nenable :\n")
 }
 
 func TestKnownIssueOfKernelCountersThatIncludeOtherSlots(t *testing.T) {

@@ -210,6 +210,7 @@ func (s *Sandbox) boot(ctx context.Context, reportExit context.CancelCauseFunc, 
 	for _, socket := range reply.Descriptors[1:][:reply.SocketCount] {
 		err = errors.Join(err, s.serveSSHBanner(socket))
 	}
+	s.interceptor.DescribeSystem = s.procFiles.DescribeSystem
 	for _, listener := range reply.Descriptors[1+reply.SocketCount:] {
 		err = errors.Join(err, s.interceptor.Start(s.guestContext, listener))
 	}

@@ -141,6 +141,11 @@ func buildSeccompFilter(architecture, interceptAction uint32, ownsKernel bool) [
 	for _, number := range []uint32{unix.SYS_MQ_OPEN, unix.SYS_MSGGET, unix.SYS_SEMGET, unix.SYS_SHMGET, unix.SYS_SCHED_GETAFFINITY, unix.SYS_UNAME} {
 		filter = append(filter, jump(unix.BPF_JEQ, number, 0, 1), intercept)
 	}
+	// Each bash sorts its builtins, for which qsort calls sysinfo only to choose an algorithm. Their count is
+	// then still in the register of a second argument. That call fails at no cost, and shows nothing of the host.
+	const builtinCount = 76
+	filter = append(filter, jump(unix.BPF_JEQ, unix.SYS_SYSINFO, 0, 4),
+		load(firstArgumentOffset+argumentSize), jump(unix.BPF_JEQ, builtinCount, 0, 1), deny(unix.ENOSYS), intercept)
 	// stat and ls ask for these two times only if they print or sort by them.
 	filter = append(filter, jump(unix.BPF_JEQ, unix.SYS_STATX, 0, 4),
 		load(firstArgumentOffset+3*argumentSize), jump(unix.BPF_JSET, unix.STATX_CTIME|unix.STATX_BTIME, 0, 1), intercept, allow)

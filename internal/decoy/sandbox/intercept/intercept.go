@@ -58,6 +58,8 @@ type Handler struct {
 	RootHostID int
 	// IDs is the sandbox's mapping of user ids. It is set before Start.
 	IDs control.Launch
+	// DescribeSystem answers sysinfo(2), unless it leaves that to the kernel. It is set before Start.
+	DescribeSystem func() (info unix.Sysinfo_t, isAnswered bool)
 
 	isListening, hasLastingState, hasMessageQueues atomic.Bool
 
@@ -222,7 +224,7 @@ func (h *Handler) answerNotification(raw syscall.RawConn, listener uintptr) {
 		_ = raw.Control(func(listener uintptr) { control.CallListener(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, &result) }) // fails once the sandbox has ended
 	}
 	switch call.Number {
-	case unix.SYS_UNAME, unix.SYS_SCHED_GETAFFINITY, unix.SYS_GETRANDOM, control.ReadlinkNumber:
+	case unix.SYS_UNAME, unix.SYS_SCHED_GETAFFINITY, unix.SYS_SYSINFO, unix.SYS_GETRANDOM, control.ReadlinkNumber:
 		answer() // Each shell or interpreter makes such a call, which runs no hook.
 	default:
 		go answer() // It lasts while a thread of the sandbox waits, so the process limit bounds the goroutines.
@@ -268,6 +270,8 @@ func (h *Handler) decideCall(call notification, isPending func() bool) response 
 	case call.Number == unix.SYS_UNAME:
 		h.patchStat(caller)
 		return h.reportSystemName(caller, call.Arguments)
+	case call.Number == unix.SYS_SYSINFO:
+		return h.reportSystemInfo(caller, call.Arguments)
 	case call.Number == unix.SYS_GETRANDOM || call.Number == control.ReadlinkNumber:
 		h.patchStat(caller)
 	case call.Number == unix.SYS_CONNECT || call.Number == unix.SYS_SENDTO:

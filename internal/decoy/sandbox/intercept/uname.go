@@ -43,3 +43,14 @@ func (h *Handler) reportSystemName(caller *process, arguments [6]uint64) respons
 	caller.writeMemory(int64(arguments[0]), unsafe.Slice((*byte)(unsafe.Pointer(name)), unsafe.Sizeof(*name)))
 	return response{}
 }
+
+func (h *Handler) reportSystemInfo(caller *process, arguments [6]uint64) response {
+	info, isAnswered := h.DescribeSystem()
+	if !isAnswered {
+		return continueResponse
+	}
+	if !caller.writeMemory(int64(arguments[0]), unsafe.Slice((*byte)(unsafe.Pointer(&info)), unsafe.Sizeof(info))) {
+		return newErrorResponse(unix.EFAULT)
+	}
+	return response{}
+}

@@ -70,8 +70,10 @@ func Mount(directory string) error {
 	return nil
 }
 
+var getMachineMemory = sync.OnceValues(func() (hostmodel.Memory, error) { return hostmodel.ParseMemory(hardware.FormatMemoryInfo()) })
+
 func newFileSystem() (*fileSystem, error) {
-	memory, err := hostmodel.ParseMemory(hardware.FormatMemoryInfo())
+	memory, err := getMachineMemory()
 	return &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), machineMemory: memory, initialCounters: readCounterFiles(),
 		unboundView: view{host: hostmodel.Host{BootTime: time.Now()}, kernel: hostmodel.GetKernel(protocol.Binding{}), seed: rand.Uint64()}, snapshots: map[uint64]string{},
