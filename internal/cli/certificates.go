@@ -71,6 +71,16 @@ func checkRemainingControllers(name string, available []string, totalCount int) 
 	return nil
 }
 
+// checkRevocationCopies requires the majority of nodes from which controllers recover a lost revocation.
+func checkRevocationCopies(nodes []nodeStatus) error {
+	nodes = slices.DeleteFunc(nodes, func(node nodeStatus) bool { return node.Role == pki.RoleController })
+	nodeCount := len(nodes)
+	if downCount := len(slices.DeleteFunc(nodes, func(node nodeStatus) bool { return node.State != "down" })); 2*downCount >= nodeCount {
+		return fmt.Errorf("it is in force, but %d of the %d nodes besides the controllers are down, so it may not survive a loss of the controllers' disks until they return", downCount, nodeCount)
+	}
+	return nil
+}
+
 func newCertificatesRevokeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "revoke NAME", Short: "Revoke all certificates of a user or a node, and issue a new one (needs ca.key)", Args: cobra.ExactArgs(1)}
 	flags := addDeploymentFlags(command)
@@ -104,6 +114,13 @@ func newCertificatesRevokeCommand() *cobra.Command {
 		cluster, err = flags.connectToCluster()
 		if err == nil {
 			err = cluster.applyChange(command, control.Change{Revocations: revocations})
+		}
+		var status clusterStatus
+		if err == nil {
+			status, err = cluster.collectStatus(command.Context())
+		}
+		if err == nil {
+			err = checkRevocationCopies(status.Nodes)
 		}
 		if err != nil {
 			return fmt.Errorf("the revocation is saved here, and `decoysplice config apply` sends it again: %w", err)

@@ -1,6 +1,10 @@
 package cli
 
-import "testing"
+import (
+	"testing"
+
+	"decoysplice/internal/cluster/pki"
+)
 
 func TestRevocationKeepsAMajorityOfControllers(t *testing.T) {
 	for _, current := range []struct {
@@ -11,5 +15,15 @@ func TestRevocationKeepsAMajorityOfControllers(t *testing.T) {
 		if err := checkRemainingControllers("a", current.available, current.totalCount); (err != nil) != current.isRefused {
 			t.Errorf("%+v gives error %v", current, err)
 		}
+	}
+}
+
+func TestRevocationIsConfirmedByAMajorityOfTheOtherNodes(t *testing.T) {
+	controller, up, down := nodeStatus{Role: pki.RoleController, State: "up"}, nodeStatus{Role: pki.RoleProxy, State: "up"}, nodeStatus{Role: pki.RoleAgent, State: "down"}
+	if err := checkRevocationCopies([]nodeStatus{controller, up, up, down}); err != nil {
+		t.Errorf("two of three nodes give the error %v", err)
+	}
+	if checkRevocationCopies([]nodeStatus{controller, up, down}) == nil {
+		t.Error("one of two nodes confirms a revocation")
 	}
 }

@@ -17,6 +17,6 @@ func newControllerCommand() *cobra.Command {
 		}
 		return controller.Run(command.Context(), process.deployment, node, process.credentials, process.monitor, trustsDisk)
 	})
-	command.Flags().BoolVar(&trustsDisk, "trust-disk", false, "do not wait for a lost controller; can lose a change if this disk was restored from a backup")
+	command.Flags().BoolVar(&trustsDisk, "trust-disk", false, "do not wait for a lost controller or for most nodes; can lose a change or a revocation if this disk was erased or restored")
 	return command
 }

@@ -64,14 +64,15 @@ func (s *store) answerPoll(ctx context.Context, caller string, report control.Re
 	}
 }
 
-// registerMember writes to the raft log only for a new member or a new report.
+// registerMember writes to the raft log only for a new member, a new report, or unverified data.
 func (s *store) registerMember(ctx context.Context, name string, report control.Report) error {
-	member, isRegistered := s.getSnapshot().members[name]
+	current := s.getSnapshot()
+	member, isRegistered := current.members[name]
 	if isRegistered {
 		_, err := s.server.LeaseRenew(ctx, lease.LeaseID(member.lease))
 		isRegistered = err == nil
 	}
-	if isRegistered && member.report == report {
+	if isRegistered && member.report == report && member.revision > current.unverifiedRevision {
 		return nil
 	}
 	if !isRegistered {

@@ -52,19 +52,25 @@ type controller struct {
 	trustsDisk  bool
 	// visits is used if the controller is a witness.
 	visits *visit.Directory
-	// startedEmpty is true if the process has started without data.
-	startedEmpty bool
-	// mayHaveBackup is true if etcd has started from this disk, or from controllers that have just started from theirs.
-	mayHaveBackup bool
+	// trustsRevocations serves users although most nodes have not registered.
+	trustsRevocations bool
+	// startedWithoutMajority is true if etcd has started from this disk, or from none.
+	startedWithoutMajority bool
 }
 
 // Run runs the controller node until ctx ends. trustsDisk lets it vote with its own
-// data although another controller, which may have newer data, does not answer.
+// data although another controller, which may have newer data, does not answer, and serve
+// users although most nodes, which may have newer revocations, do not.
 func Run(ctx context.Context, deployment *config.Deployment, node config.Controller, credentials *pki.Credentials, metrics *monitor.Monitor, trustsDisk bool) error {
-	c := &controller{node: node, credentials: credentials, trustsDisk: trustsDisk, deployment: deployment, peerClient: rpc.NewClient(credentials.ClientConfig(pki.RoleController))}
+	c := &controller{node: node, credentials: credentials, trustsDisk: trustsDisk, trustsRevocations: trustsDisk, deployment: deployment}
+	return c.run(ctx, metrics)
+}
+
+func (c *controller) run(ctx context.Context, metrics *monitor.Monitor) error {
+	deployment, node, credentials := c.deployment, c.node, c.credentials
+	c.peerClient = rpc.NewClient(credentials.ClientConfig(pki.RoleController))
 	defer c.peerClient.Close()
-	c.startedEmpty = !c.hasData()
-	if _, err := c.readInitialSettings(); err != nil && c.startedEmpty {
+	if _, err := c.readInitialSettings(); err != nil && !c.hasData() {
 		return err
 	}
 	credentials.AddRevocations(c.loadPeerRecord().Revocations)
@@ -146,7 +152,7 @@ func handleWhenReady[Request, Response any](c *controller, mux *http.ServeMux, m
 			return response, errNotReady
 		}
 		if slices.Contains(method.Roles, pki.RoleOperator) {
-			if err := current.authorizeUser(ctx); err != nil {
+			if err := c.authorizeUser(ctx, current); err != nil {
 				return response, err
 			}
 		}
@@ -191,14 +197,13 @@ func (c *controller) runMember(ctx context.Context) error {
 		current := newStore(client, etcd.Server, c.deployment.Path, c, c.credentials)
 		// A read fails if the leader changes, and a new voter's restart could cost the majority.
 		const retryLimit = 10
-		err := current.initialize(ctx, c.readInitialSettings)
+		err := current.initialize(ctx, c.readInitialSettings, c.startedWithoutMajority)
 		for retryCount := 0; err != nil && retryCount < retryLimit && sleep.For(ctx, retryInterval); retryCount++ {
-			err = current.initialize(ctx, c.readInitialSettings)
+			err = current.initialize(ctx, c.readInitialSettings, c.startedWithoutMajority)
 		}
 		if err != nil {
 			return fmt.Errorf("initialize the store: %w", err)
 		}
-		current.restoreWait = c.planRestoreWait(current.getSnapshot())
 		c.store.Store(current)
 		defer c.store.Store(nil)
 		slog.Info("controller is ready")

@@ -25,6 +25,8 @@ type testCluster struct {
 	t          testing.TB
 	deployment *config.Deployment
 	stop       [3]func()
+	// waitsForNodes applies to later starts. Other tests run few nodes, and so serve users as --trust-disk does.
+	waitsForNodes bool
 }
 
 // startCluster takes the example deployment, or an extension of it.
@@ -62,8 +64,9 @@ func callController[Request, Response any](c *testCluster, index int, caller str
 func (c *testCluster) launchController(index int, trustsDisk bool) {
 	node := c.deployment.Controllers[index]
 	ctx, cancel := context.WithCancel(c.t.Context())
-	credentials, result := c.loadCredentials(node.Name), make(chan error, 1)
-	go func() { result <- Run(ctx, c.deployment, node, credentials, monitor.New(), trustsDisk) }()
+	launched := &controller{node: node, credentials: c.loadCredentials(node.Name), deployment: c.deployment, trustsDisk: trustsDisk, trustsRevocations: !c.waitsForNodes}
+	result := make(chan error, 1)
+	go func() { result <- launched.run(ctx, monitor.New()) }()
 	c.stop[index] = sync.OnceFunc(func() {
 		cancel()
 		testenv.RequireNoError(c.t, <-result)

@@ -39,8 +39,6 @@ type admission struct {
 	// Members holds NAME=URL for each etcd member, the caller's new learner
 	// included. It is empty if the controller that answers has no data.
 	Members []string `json:"members"`
-	// MayBeBackup is true while the controller waits for the nodes to confirm its data.
-	MayBeBackup bool `json:"may_be_backup,omitempty"`
 }
 
 func getPeerURL(node config.Controller) *url.URL {
@@ -59,7 +57,7 @@ func (c *controller) startEtcd(ctx context.Context) (*embed.Etcd, error) {
 	for warningTime := time.Now(); ; {
 		admitted, err := c.askPeers(ctx)
 		members := admitted.Members
-		c.mayHaveBackup = admitted.MayBeBackup || len(members) == 0 && c.hasData()
+		c.startedWithoutMajority = len(members) == 0
 		if len(members) == 0 && c.hasData() {
 			if err = nil; !c.trustsDisk {
 				err = c.checkDiskAgainstPeers(ctx)
@@ -164,7 +162,7 @@ func (s *store) replaceMember(ctx context.Context, name string) (admission, erro
 	if err != nil {
 		return admission{}, markUnavailable("add an etcd learner", err)
 	}
-	result := admission{MayBeBackup: s.restoreWait.mayBeBackup && time.Now().Before(s.restoreWait.deadline)}
+	var result admission
 	for _, member := range added.Members {
 		memberName := cmp.Or(member.Name, fmt.Sprint(member.ID))
 		if member.ID == added.Member.ID {

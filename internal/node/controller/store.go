@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -28,6 +29,7 @@ const (
 	keyPrefix       = "/decoysplice/v1/"
 	settingsKey     = keyPrefix + "settings"
 	tableKey        = keyPrefix + "table"
+	unverifiedKey   = keyPrefix + "unverified" // see userwait.go
 	memberKeyPrefix = keyPrefix + "members/"
 )
 
@@ -39,7 +41,8 @@ type store struct {
 	versions    versionRecorder
 	credentials *pki.Credentials
 	snapshot    atomic.Pointer[snapshot]
-	restoreWait restoreWait
+	// readyTime is the end of initialize.
+	readyTime time.Time
 }
 
 // versionRecorder keeps the versions that recovery.go describes.
@@ -61,6 +64,8 @@ type snapshot struct {
 	table             flowtable.Table
 	tableRevision     int64
 	members           map[string]registration
+	// unverifiedRevision is that of unverifiedKey, or 0 unless its value is true.
+	unverifiedRevision int64
 	// superseded is closed when a newer snapshot exists.
 	superseded chan struct{}
 	// updated is closed when newer settings or a newer table exist. Polls wait for
@@ -71,8 +76,8 @@ type snapshot struct {
 type registration struct {
 	report control.Report
 	lease  clientv3.LeaseID
-	// firstRevision orders the members by the start of their registration.
-	firstRevision int64
+	// firstRevision orders the members by the start of their registration. revision is that of report.
+	firstRevision, revision int64
 }
 
 func newStore(client *clientv3.Client, server *etcdserver.EtcdServer, configPath string, versions versionRecorder, credentials *pki.Credentials) *store {
@@ -85,10 +90,15 @@ func (s *store) getSnapshot() *snapshot { return s.snapshot.Load() }
 
 // initialize waits until the member votes, stores the result of readSettings unless
 // etcd has settings, and reads the first snapshot.
-func (s *store) initialize(ctx context.Context, readSettings func() (control.Settings, error)) error {
+func (s *store) initialize(ctx context.Context, readSettings func() (control.Settings, error), isUnverified bool) error {
 	for s.server.IsLearner() {
 		if !sleep.For(ctx, retryInterval/10) {
 			return ctx.Err()
+		}
+	}
+	if isUnverified {
+		if _, err := s.client.Put(ctx, unverifiedKey, "true"); err != nil {
+			return err
 		}
 	}
 	stored, err := s.client.Get(ctx, settingsKey, clientv3.WithCountOnly())
@@ -105,6 +115,7 @@ func (s *store) initialize(ctx context.Context, readSettings func() (control.Set
 	if err != nil {
 		return err
 	}
+	s.readyTime = time.Now()
 	return s.publishSnapshot(response.Header.Revision, response.Kvs)
 }
 
@@ -158,9 +169,13 @@ func (s *snapshot) decodeEntry(entry *mvccpb.KeyValue, configPath string) (err e
 	case isMember && len(entry.Value) == 0:
 		delete(s.members, name)
 	case isMember:
-		member := registration{lease: clientv3.LeaseID(entry.Lease), firstRevision: entry.CreateRevision}
+		member := registration{lease: clientv3.LeaseID(entry.Lease), firstRevision: entry.CreateRevision, revision: entry.ModRevision}
 		err = json.Unmarshal(entry.Value, &member.report)
 		s.members[name] = member
+	case key == unverifiedKey && string(entry.Value) == "true":
+		s.unverifiedRevision = entry.ModRevision
+	case key == unverifiedKey:
+		s.unverifiedRevision = 0
 	case key == tableKey:
 		s.table, s.tableRevision = flowtable.Table{}, entry.ModRevision
 		err = json.Unmarshal(entry.Value, &s.table)
@@ -227,7 +242,7 @@ func (s *store) replaceValue(ctx context.Context, key string, expectedRevision i
 	return err
 }
 
-// reconcileAsLeader maintains the flow table and etcd's members while this
+// reconcileAsLeader maintains the flow table, unverifiedKey and etcd's members while this
 // member leads, until ctx ends.
 func (s *store) reconcileAsLeader(ctx context.Context) {
 	for sleep.For(ctx, retryInterval) {
@@ -237,7 +252,7 @@ func (s *store) reconcileAsLeader(ctx context.Context) {
 		stepContext, cancel := context.WithTimeout(ctx, quorumTimeout)
 		current, err := s.readLatestSnapshot(stepContext)
 		if err == nil {
-			err = errors.Join(s.compileTable(stepContext, current), s.reconcileMembers(stepContext, current.deployment))
+			err = errors.Join(s.compileTable(stepContext, current), s.verifyData(stepContext, current), s.reconcileMembers(stepContext, current.deployment))
 		}
 		cancel()
 		if err != nil && ctx.Err() == nil {

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"decoysplice/internal/cluster/control"
@@ -9,39 +10,56 @@ import (
 	"decoysplice/internal/cluster/rpc"
 )
 
-// restoreTimeout covers a running node's retry of its poll, and the return of its settings.
-const restoreTimeout = 5 * control.MaxRetryInterval / 2
+// A controller that starts without a running majority may have no data, or that of a backup, and so lack
+// a revocation. It marks etcd's data as unverified. A node registers only after it has returned the settings
+// that etcd lacks, and a revocation is confirmed once a majority of the nodes has it. So users are refused
+// until such a majority has registered after the mark.
 
-// restoreWait is the time in which the nodes may return revocations that etcd lacks. It is zero if there are none.
-type restoreWait struct {
-	deadline time.Time
-	// mayBeBackup is true if no running majority has vouched for etcd's data. Its registrations may then be old too.
-	mayBeBackup bool
-}
+const (
+	// restoreTimeout covers a running node's retry of its poll, and the return of its settings.
+	restoreTimeout = 5 * control.MaxRetryInterval / 2
+	// verificationTimeout also covers the leader's removal of the mark.
+	verificationTimeout = restoreTimeout + 5*retryInterval
+)
 
-// planRestoreWait is called once etcd is ready with current.
-func (c *controller) planRestoreWait(current *snapshot) restoreWait {
-	if !c.mayHaveBackup && !c.startedEmpty && current.settings.Version != 1 {
-		return restoreWait{}
-	}
-	return restoreWait{deadline: time.Now().Add(restoreTimeout), mayBeBackup: c.mayHaveBackup}
-}
-
-// authorizeUser precedes each call of an operator or analyst. Controllers that have started without data, or
-// from backups, learn the revocations from the nodes, so the call waits until all of those have polled.
-func (s *store) authorizeUser(ctx context.Context) error {
-	waitContext, cancel := context.WithDeadline(ctx, s.restoreWait.deadline)
-	defer cancel()
-	// After the deadline, the other nodes are down.
-	_, _ = s.waitForSnapshot(waitContext, func(current *snapshot) bool { return !s.restoreWait.mayBeBackup && current.hasAllMembers() })
-	return s.credentials.CheckRevocation(rpc.GetCallerCertificate(ctx))
-}
-
-func (s *snapshot) hasAllMembers() bool {
+// countReports counts the nodes other than controllers, and those that have registered since the mark.
+func (s *snapshot) countReports() (reportCount, nodeCount int) {
 	for _, node := range s.deployment.ListNodes() {
-		if _, isRegistered := s.members[node.Name]; !isRegistered && node.Role != pki.RoleController {
-			return false
+		if node.Role == pki.RoleController {
+			continue
+		}
+		if nodeCount++; s.members[node.Name].revision > s.unverifiedRevision {
+			reportCount++
 		}
 	}
-	return true
+	return reportCount, nodeCount
+}
+
+// verifyData removes the mark. It waits restoreTimeout for all nodes, since any may have newer settings.
+func (s *store) verifyData(ctx context.Context, current *snapshot) error {
+	if current.unverifiedRevision == 0 {
+		return nil
+	}
+	reportCount, nodeCount := current.countReports()
+	if reportCount < nodeCount && (2*reportCount <= nodeCount || time.Since(s.readyTime) < restoreTimeout) {
+		return nil
+	}
+	return s.replaceValue(ctx, unverifiedKey, current.unverifiedRevision, false)
+}
+
+// authorizeUser precedes each call of an operator or analyst.
+func (c *controller) authorizeUser(ctx context.Context, s *store) error {
+	deadline := time.Now().Add(verificationTimeout)
+	if c.trustsRevocations {
+		deadline = s.readyTime.Add(restoreTimeout)
+	}
+	waitContext, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	_, err := s.waitForSnapshot(waitContext, func(current *snapshot) bool { return current.unverifiedRevision == 0 })
+	if err != nil && !c.trustsRevocations {
+		reportCount, nodeCount := s.getSnapshot().countReports()
+		return fmt.Errorf("%w: the controllers may lack a revocation until %d of the %d other nodes have registered since their start, and %d have: "+
+			"start more nodes (see `decoysplice health`), or restart one controller with --trust-disk", rpc.ErrUnavailable, nodeCount/2+1, nodeCount, reportCount)
+	}
+	return s.credentials.CheckRevocation(rpc.GetCallerCertificate(ctx))
 }

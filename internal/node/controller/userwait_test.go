@@ -3,6 +3,7 @@ package controller
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http/httptrace"
 	"os"
 	"path/filepath"
@@ -63,6 +64,68 @@ func (c *testCluster) expectRefusalBeforeTheFirstPoll(loseRevocation func()) {
 	_, err = callController(c, 0, "switch-1", control.RestoreSettings, control.SignedSettings{Settings: *cached.Settings, Signature: *cached.Signature})
 	testenv.RequireNoError(t, err)
 	if <-result == nil {
+		t.Error("the revoked operator has read the settings")
+	}
+}
+
+func TestControllersRefuseUsersUntilMostNodesHaveRegistered(t *testing.T) {
+	t.Parallel()
+	for name, prepareLoss := range map[string]func(*testCluster) (restart func()){
+		"backups": (*testCluster).backUpDisks,
+		"erased": func(c *testCluster) func() {
+			return func() {
+				c.eraseControllers()
+				for index := range c.deployment.Controllers {
+					c.launchController(index, false)
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			startCluster(t, string(config.ExampleFile)).expectRefusalWhileMostNodesAreDown(prepareLoss)
+		})
+	}
+}
+
+// expectRefusalWhileMostNodesAreDown gives a revocation to the smallest majority of the nodes.
+func (c *testCluster) expectRefusalWhileMostNodesAreDown(prepareLoss func(*testCluster) (restart func())) {
+	t := c.t
+	nodes := c.deployment.ListNodes()[len(c.deployment.Controllers):]
+	informed, others := nodes[:len(nodes)/2+1], nodes[len(nodes)/2+1:]
+	c.applyRules("backup")
+	for _, node := range nodes {
+		c.cacheVersion(node.Name, 2) // A backup has these registrations.
+	}
+	restart := prepareLoss(c)
+	stolen := control.NewClient(c.deployment.Controllers[:1], c.loadCredentials(config.OperatorName))
+	defer stolen.Close()
+	revocations, err := pki.Revoke(c.deployment.PKIDirectory, config.OperatorName, pki.RoleOperator)
+	testenv.RequireNoError(t, errors.Join(err, os.Remove(filepath.Join(c.deployment.PKIDirectory, "revoked.json"))))
+	version := c.storeChange(control.Change{Revocations: revocations})
+	for _, node := range informed {
+		c.cacheVersion(node.Name, version)
+	}
+
+	c.waitsForNodes = true
+	restart()
+	for _, node := range others {
+		c.joinNode(node.Name)
+	}
+	testenv.WaitUntil(t, "the other nodes have registered", func() bool {
+		_, err := control.Call(t.Context(), stolen, control.GetStatus, struct{}{})
+		if err == nil {
+			t.Fatal("the revoked operator has read the settings")
+		}
+		return strings.Contains(err.Error(), fmt.Sprintf("and %d have", len(others)))
+	})
+	for _, node := range informed[:len(informed)-len(others)] {
+		c.joinNode(node.Name)
+	}
+	if status := c.waitForStatus(0); len(status.Settings.Revocations) != 1 {
+		t.Errorf("revocations = %v, expected %v", status.Settings.Revocations, revocations)
+	}
+	if _, err := control.Call(t.Context(), stolen, control.GetStatus, struct{}{}); err == nil {
 		t.Error("the revoked operator has read the settings")
 	}
 }
