@@ -11,7 +11,7 @@ import (
 	"decoysplice/internal/decoy/sandbox/intercept"
 )
 
-// bindDuration is how long after Bind the guest may still be creating its files.
+// bindDuration is how long after Bind the guest may still be creating its files, unless the first program starts later.
 const bindDuration = 2 * time.Second
 
 // timeCorrection replaces the change and birth times that stem from a slot's boot, deltas, replay or restore.
@@ -19,6 +19,8 @@ type timeCorrection struct {
 	sandbox *Sandbox
 	// fileTime is that of control.Bind, and so precedes each write of the visit.
 	bindTime, fileTime time.Time
+	// getFirstProgramTime returns when the first shell started, which calls it.
+	getFirstProgramTime func() time.Time
 	// getInitialTimes returns the modification times that Bind has set, by path.
 	getInitialTimes func() map[string]time.Time
 }
@@ -37,8 +39,12 @@ func (s *Sandbox) setTimeCorrection(identityFiles []control.File, fileTime time.
 		}
 		return times
 	})}
+	correction.getFirstProgramTime = sync.OnceValue(time.Now)
 	base := s.options.Layers[len(s.options.Layers)-1]
-	s.interceptor.SetTimeCorrection(intercept.TimeCorrection{CorrectTimes: correction.correctTimes, StartTime: s.startTime, GetStatPatch: base.getStatPatch})
+	s.interceptor.SetTimeCorrection(intercept.TimeCorrection{
+		CorrectTimes: correction.correctTimes, StartTime: s.startTime, GetStatPatch: base.getStatPatch,
+		ObserveProgram: func() { correction.getFirstProgramTime() },
+	})
 }
 
 func (l *Layer) loadStatPatch() *intercept.StatPatch {
@@ -55,7 +61,7 @@ func (c timeCorrection) correctTimes(file intercept.FileTimes) intercept.FileTim
 		switch {
 		case actual.Before(c.sandbox.startTime): // It is that of the image.
 			return actual
-		case isInitial && isUnchanged && actual.Before(c.bindTime.Add(bindDuration)):
+		case isInitial && isUnchanged && (actual.Before(c.bindTime.Add(bindDuration)) || actual.Before(c.getFirstProgramTime())):
 			return initialTime
 		case c.isRepeatedWrite(actual) && file.ModTime.After(c.fileTime) && file.ModTime.Before(actual):
 			return file.ModTime

@@ -106,7 +106,10 @@ func appendJump(code []byte, targetOffset int64) []byte {
 // patchStat takes a call that find, perl and Python each make once, before they have a second thread or read a file's times.
 func (h *Handler) patchStat(caller *process) {
 	correction := h.timeCorrection.Load()
-	if correction == nil || !caller.canShowChangeTime() || caller.isScript() { // The machine's scripts compare the real times.
+	if correction == nil {
+		return
+	}
+	if correction.ObserveProgram(); !caller.canShowChangeTime() || caller.isScript() { // The machine's scripts compare the real times.
 		return
 	}
 	patch, codeAddress := correction.GetStatPatch(), caller.findLibraryCode()

@@ -22,6 +22,8 @@ type TimeCorrection struct {
 	// CorrectTimes must keep a change time that precedes StartTime or equals the modification time.
 	CorrectTimes func(FileTimes) FileTimes
 	StartTime    time.Time
+	// ObserveProgram is called early in each shell.
+	ObserveProgram func()
 	// GetStatPatch returns nil if the image has none.
 	GetStatPatch func() *StatPatch
 }
@@ -79,6 +81,10 @@ func (p *process) openStatxTarget(arguments [6]uint64, userID int, isRoot bool) 
 	}
 	if !path.IsAbs(target) && strings.Contains(target, "..") { // It may leave origin.
 		if originPath := p.readLink(origin); path.IsAbs(originPath) && p.readLink("root") == "/" {
+			// originPath has no symbolic link, so its parents need no resolution.
+			for target == ".." || strings.HasPrefix(target, "../") {
+				originPath, target = path.Dir(originPath), strings.TrimLeft(target[len(".."):], "/")
+			}
 			target = originPath + "/" + target
 		}
 	}
