@@ -42,6 +42,8 @@ type OpenRequest struct {
 	Transfer Transfer `json:"transfer,omitempty"`
 	// IdleSession permits a snapshot while that leg is the slot's only session, and has no input.
 	IdleSession Ownership `json:"idle_session,omitzero"`
+	// IsEarly permits a snapshot only once the slot's programs have ended.
+	IsEarly bool `json:"early,omitempty"`
 	// Ticket is that of the ArchiveJob which SlotConfirmArchive completes.
 	Ticket uint64 `json:"ticket,omitempty"`
 	// AccountQuery asks that slot for one message, a JSON protocol.StoredAccount.

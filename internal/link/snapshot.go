@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"time"
 
+	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/visit"
 )
@@ -30,14 +32,19 @@ var ErrRestoreQueued = errors.New("the restore is queued or in progress")
 // ErrSlotInUse is the reason for the refusal of a snapshot of a slot that has, or is about to have, a session.
 var ErrSlotInUse = errors.New("the slot is in use")
 
+// ArchiveDelay is the time from a slot's last connection to its ArchiveJob. It saves the
+// snapshots between the connections of a script, and lets the connection's programs end.
+var ArchiveDelay = failpoint.Override("archive-delay", time.Second)
+
 // ArchiveJob asks a proxy to store the snapshot of an idle slot at its visit's owners.
 type ArchiveJob struct {
 	Slot visit.Slot `json:"slot"`
 	Key  visit.Key  `json:"key"`
 	// Ticket identifies the slot's idle period.
 	Ticket uint64 `json:"ticket"`
-	// IdleSession is as in OpenRequest. An agent cannot set it.
+	// IdleSession and IsEarly are as in OpenRequest. An agent cannot set them.
 	IdleSession Ownership `json:"-"`
+	IsEarly     bool      `json:"-"`
 }
 
 // Ownership identifies a leg until another client takes it over. It is equal on all hops of a routed leg.

@@ -1,13 +1,13 @@
 package agent
 
-import "time"
+import (
+	"time"
 
-const (
-	// archiveDelay follows a slot's last connection. It saves the snapshots between the connections of a script.
-	archiveDelay = time.Second
-	// A job that no proxy confirms is repeated after a delay that doubles within these bounds.
-	minArchiveRetryDelay, maxArchiveRetryDelay = time.Second, time.Minute
+	"decoysplice/internal/link"
 )
+
+// A job that no proxy confirms is repeated after a delay that doubles within these bounds.
+const minArchiveRetryDelay, maxArchiveRetryDelay = time.Second, time.Minute
 
 // archiveSchedule decides when an idle slot gets a link.ArchiveJob. It has no clock, and does no I/O.
 // It provides only liveness: the visit's owners refuse a snapshot that a command has outdated, so a job
@@ -25,7 +25,7 @@ type archiveSchedule struct {
 // startIdlePeriod makes the confirmations of earlier jobs void.
 func (s *archiveSchedule) startIdlePeriod(now time.Time) {
 	s.ticket++
-	s.dueTime, s.retryDelay = now.Add(archiveDelay), minArchiveRetryDelay
+	s.dueTime, s.retryDelay = now.Add(link.ArchiveDelay), minArchiveRetryDelay
 }
 
 func (s *archiveSchedule) endIdlePeriod() { s.dueTime = time.Time{} }

@@ -22,6 +22,9 @@ func (a *agentHandler) openSnapshot(ctx context.Context, request link.OpenReques
 	if slot == nil || store == nil {
 		return nil, fmt.Errorf("slot %d does not exist, or cannot be saved", request.SlotID)
 	}
+	if request.IsEarly && !slot.isAtRest(ctx) {
+		return nil, link.ErrSlotInUse
+	}
 	var encoder *zstd.Encoder
 	select {
 	case encoder = <-store.snapshotEncoders:
@@ -71,6 +74,11 @@ func (s *suspendableSlot) writeSnapshot(idleSession link.Ownership, output io.Wr
 		err = link.ErrSlotInUse
 	}
 	return generation, err
+}
+
+func (s *suspendableSlot) isAtRest(ctx context.Context) bool {
+	programs, hasPrograms := s.getResident().(decoy.ProgramSlot)
+	return s.useCount.Load() == 0 && (!hasPrograms || programs.IsAtRest(ctx))
 }
 
 func (s *suspendableSlot) hasSession(expected link.Ownership) bool {

@@ -133,6 +133,7 @@ func (c *connection) leaveVisit() {
 	default:
 		c.leaveJointReplay()
 		member.Leave()
+		c.saveDepartedSlot(member.GetStatus())
 	}
 }
 

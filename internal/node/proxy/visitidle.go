@@ -79,3 +79,12 @@ func (r *relay) expectNextMark() {
 	defer r.mutex.Unlock()
 	r.visit.isDirty, r.visit.idle.isLazy = false, true
 }
+
+// saveDepartedSlot spares the slot's first connection the wait for link.ArchiveDelay. Later ones may be
+// part of a script, or overlap with others, whose marks would compete with each job.
+func (c *connection) saveDepartedSlot(status visit.Status) {
+	isSoleUser := status.Slot.SessionID == c.binding.SessionID && !status.IsShared && !status.IsSplit && !c.hasMoved.Load()
+	if isSoleUser && status.IsDirty() && !status.IsFenced && c.server.decoys.HasSnapshots(status.Slot.Decoy) {
+		c.server.archiver.StartJob(link.ArchiveJob{Slot: status.Slot, Key: visit.NewKey(c.binding), IsEarly: true})
+	}
+}

@@ -18,7 +18,8 @@ func (p *Pool) openForJob(ctx context.Context, job link.ArchiveJob, request link
 
 // OpenSnapshot streams the present state of the idle slot of job until ctx ends. It also returns the slot's generation.
 func (p *Pool) OpenSnapshot(ctx context.Context, job link.ArchiveJob, minGeneration uint64) (_ io.Reader, generation uint64, _ error) {
-	leg, err := p.openForJob(ctx, job, link.OpenRequest{Transfer: link.TransferSnapshot, Returning: true, MinGeneration: minGeneration, IdleSession: job.IdleSession})
+	request := link.OpenRequest{Transfer: link.TransferSnapshot, Returning: true, MinGeneration: minGeneration, IdleSession: job.IdleSession, IsEarly: job.IsEarly}
+	leg, err := p.openForJob(ctx, job, request)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -19,6 +19,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"decoysplice/internal/base/backoff"
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/link"
 	"decoysplice/internal/visit"
 )
@@ -76,7 +78,8 @@ func (a *Archiver) StartJob(job link.ArchiveJob) {
 func (a *Archiver) runJob(job link.ArchiveJob) {
 	ctx, cancel := context.WithTimeout(a.ctx, jobTimeout)
 	defer cancel()
-	if a.checkResult(job, a.saveSlot(ctx, job, func() {})) {
+	// The agent's own job follows an early one, and reports a failure.
+	if err := a.saveSlot(ctx, job, func() {}); !job.IsEarly && a.checkResult(job, err) {
 		a.sources.ConfirmArchive(ctx, job)
 	}
 }
@@ -111,9 +114,15 @@ func (a *Archiver) saveSlot(ctx context.Context, job link.ArchiveJob, expectNext
 		return err
 	}
 	expectNextMark()
-	for attemptCount := 1; ; attemptCount++ { // The member avoids an owner that has failed it.
+	startTime, exitDelay := time.Now(), backoff.Backoff{Minimum: 10 * time.Millisecond, Maximum: 500 * time.Millisecond}
+	for failureCount := 0; ; {
 		isRepeatable, err := a.uploadSnapshot(ctx, member, job, basis)
-		if !isRepeatable || attemptCount == uploadAttemptLimit {
+		if job.IsEarly && link.IsRefusal(err, link.ErrSlotInUse) { // The session and its programs may be ending.
+			isRepeatable = sleep.For(ctx, exitDelay.RecordFailure()) && time.Since(startTime) < link.ArchiveDelay && member.GetStatus().Generation == basis.Generation
+		} else {
+			failureCount++ // The member avoids an owner that has failed it.
+		}
+		if !isRepeatable || failureCount == uploadAttemptLimit {
 			return err
 		}
 	}
