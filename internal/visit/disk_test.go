@@ -89,3 +89,21 @@ func TestStoreOfRelease8d213c5Opens(t *testing.T) {
 		}
 	})
 }
+
+func TestOrphansOutliveTheProcess(t *testing.T) {
+	path := t.TempDir()
+	runOnCluster(t, Owners{Agents: []string{"single"}}, func(t *testing.T, c *modelCluster) {
+		closeStore := c.startOnDisk("single", path)
+		m, _ := c.enterVisit(t, newBinding(0))
+		commitDeltas(t, m, 9000)
+		c.cutOffOwner("single")
+		time.Sleep(returnTTL + time.Minute)
+		closeStore()
+		defer c.startOnDisk("single", path)()
+		time.Sleep(returnTTL + time.Minute)
+		c.healNetwork()
+		time.Sleep(2 * time.Second)
+		leaveVisit(m)
+		c.expectPayloadSizes(t, 9000)
+	})
+}

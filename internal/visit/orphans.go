@@ -28,6 +28,15 @@ func (e *entry) isInterruptedByRestart() bool {
 	return e.isInterrupted || e.keeperCount > 0 && e.record.hasBlobs()
 }
 
+// markLoadedOrphans takes each blob without a record for an orphan of the previous process.
+func (d *Directory) markLoadedOrphans() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, e := range d.entries {
+		e.isInterrupted = e.isInterrupted || len(e.blobs) > 0 && !e.record.hasState()
+	}
+}
+
 // orphanBlobLocked moves a blob from e to the orphans.
 func (d *Directory) orphanBlobLocked(e *entry, id uint64) {
 	added := &orphan{name: blobName{key: e.key, id: id}, size: e.blobs[id].size}

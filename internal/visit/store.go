@@ -82,6 +82,7 @@ func (d *Directory) OpenStore(nodeDirectory string) (closeStore func()) {
 		slog.Error("visits are kept only in memory", "path", path, "error", err)
 		return func() {}
 	}
+	d.markLoadedOrphans()
 	ctx, cancel := context.WithCancel(context.Background())
 	var saver sync.WaitGroup
 	saver.Go(func() { d.saveChanges(ctx) })
