@@ -35,4 +35,5 @@ One case [remains](bugs/single-agent-1.md).
 
 ## Evidence
 
-With each of the eight changes removed in turn, at least one test failed. The three models then passed 4,800, 2,400 and 1,200 seeds, in the order of `TestModel`, `TestModelOfCellTransfer` and `TestModelOfLongOutage`.
+With each of the eight changes removed in turn, at least one test failed. `TestModel`, `TestModelOfCellTransfer` and `TestModelOfLongOutage` then passed 10,800, 5,400 and 2,700 seeds.
+Reading found one more gap: a restart took orphans for ordinary blobs, and deleted them after `return_ttl`. It has a directed test.

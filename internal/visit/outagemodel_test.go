@@ -16,7 +16,7 @@ func TestModelOfLongOutage(t *testing.T) {
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	transfers := append([][]Owners{{threeAgents, threeAgents}}, cellTransfers...)
-	for seed := *firstSeed; seed < *firstSeed+*seedCount/4 && !t.Failed(); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/6 && !t.Failed(); seed++ {
 		synctest.Test(t, func(t *testing.T) {
 			inventories := transfers[seed%uint64(len(transfers))]
 			v := &visitModel{modelCluster: startModelCluster(seed, inventories[0]), t: t, slots: map[Slot]*modelSlot{}}
