@@ -70,7 +70,7 @@ override nothing until an operator acts.
 Erased controllers take the inventory, rules, drains and revocations from the newest cache of any node, except what an operator has set since.
 So do controllers that all start on backups, if that node returns within 128 changes.
 Of two changes of one setting, the later one stays.
-After an erasure, or a start of all controllers, commands wait up to 2.5 s for the nodes to report. If a later cache shows that a revoked certificate made a change, all changes since the erasure are discarded.
+After an erasure, or a start of all controllers, commands [fail until most other nodes have reported](bugs/access-1.md), unless a controller has `--trust-disk`. If a later cache shows that a revoked certificate made a change, all changes since the erasure are discarded.
 Controllers sign the settings, so a node cannot forge them. After a new `pki` the signatures are invalid: run `config apply` first, and repeat the drains.
 
 A certificate names a node and its role, which may make these calls:

@@ -23,7 +23,6 @@ slot can outlive, so the key is the user namespace.
 ## What it does not do
 
 - The gauges ignore the attacker's own processes: a miner leaves the load at 0.2.
-- `sysinfo(2)` still returns the machine's values.
 
 ## SFTP listings
 

@@ -36,4 +36,4 @@ diverged: `date +%S`, which now escalates. Another exceeded the hold because its
 sources. `df`, `findmnt` and the `mount` of a user other than root make no rare call before they read the real `mountinfo`.
 
 **Later.** With [an image](slot-image.md), libmount and `df` are patched there and the `prctl` row is gone. The filter also passes the calls that [forbid a reset](slot-reset.md), and the machine answers `statfs`, `syslog`, `sched_getaffinity`, `sethostname` and the ioctls on inode flags itself. `syslog` never continues into the kernel.
-`statx` is answered too, if it asks for a [change or birth time](bugs/journal-63.md).
+`statx` is answered too, if it asks for a [change or birth time](bugs/journal-63.md), and so is [`sysinfo`](bugs/journal-28.md).

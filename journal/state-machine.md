@@ -84,7 +84,7 @@ It answers one at each sleep of a command's first 2 s, and before Ctrl-C.
 On an external machine, the agent instead repeats the state check for up to 5 s. After a divergence, a replay keeps the original delays.
 At a prompt, Ctrl-C waits for the echo of earlier keys, and later keys wait for its prompt, each for up to 1 s.
 A slot's readline may complete a word or recall another line, so the emulator reports each inexactly edited line, and a slot retypes it.
-Replayed files get their original modification times; `stat` and `ls` show those as the change and birth times too, which Linux cannot set.
+Replayed files get their original modification times; [most programs](bugs/journal-63.md) show those as the change and birth times too, which Linux cannot set.
 
 **Progress rule.** A needed follower that makes no progress gets one competitor. That happens at once if its host is
 suspect. Otherwise it takes 40 ms on a cheap decoy, or half the hold timeout (at least 125 ms) on a full machine, beyond the

@@ -2,19 +2,16 @@
 
 State: open
 
+Fixed for controllers. Open for another node that is replaced while they are down.
+
 Left by the fixes of [operator-7](operator-7.md) and [guards-5](guards-5.md), whose author (a model) recorded it.
-For about a second, the revoked key could read the settings, and make a change that a later restore undid.
+The revoked key could read the settings, and make a change that a later restore undid.
 
-- **Cause:** only the nodes' caches hold the revocations then, and calls did not wait for them.
-- **Fix:** a controller that starts without data holds each call of an operator or analyst until all nodes have registered, or for 2.5 s, in which every running node polls. It then checks the certificate again. A node also refuses settings of new controllers if it knows one of their authors as revoked, and `status` shows that.
-- **Second fix:** controllers that all started on backups did not wait at all, so they accepted the key until the first poll even while every node was running. They now hold calls for the whole 2.5 s, since a backup's registrations are old too. A controller that joins them in that time does the same. No controller can tell a backup from its own disk, so this applies to each start without a running majority.
-- **Still open:** while every node that has the revocation is down or cut off, the controllers accept the key. No such node applies its changes.
-- **Why they cannot know:** their files, disks and messages then equal those of a first start, or of a restart, at which that key is valid. They can only refuse every key, valid ones too.
-- **Short-lived certificates, rejected:** they bound the age of a usable key, and do not close the case: a key that was revoked within its lifetime is still accepted. Renewal needs `ca.key`, which is kept offline. If controllers renewed certificates instead, erased ones would renew the revoked key too, for the same reason that they accept it. A lifetime of days would also lock out an honest operator during the very recovery in which this occurs. Certificates already end after two years.
-- **What an operator can do:** `config apply` resends `pki/revoked.json`, so it should be the first call after an erasure or a restore.
-- **Cost:** the first calls after a first start or an erasure take up to 2.5 s longer if a node is down.
-- **Tests:** `TestErasedControllersRefuseARevokedOperatorBeforeTheFirstPoll`, `TestRestoredControllersRefuseARevokedOperatorBeforeTheFirstPoll`, `TestNodeRefusesSettingsOfAnAuthorThatItKnowsAsRevoked`. `TestRestoreDiscardsTheChangesOfARevokedOperator` expects the open case.
-- **Second reader** (a model, by reading): Not agreed. The argument covers waiting for one node. Controllers without data could refuse users until a majority of the inventory has registered, if a revocation is confirmed only once a majority has stored it. The cost is a flag like `--trust-disk` for a deployment that has lost that many. Agreed only where those disks are lost too.
-- **Not built:** that majority. It is possible, and would close the case unless most nodes have lost their disks too. But a revocation would then fail while half of the nodes are down. So would `status`, `drain` and `config apply` after each start of all controllers, in the very outage that they are needed for, and in every new deployment until most of its nodes run.
-
-**Review of the options** (another model, by reading). A fix is impossible while every copy of the revocation is unreachable, unless valid keys are refused too. The majority rule is that trade, so it is a decision, not an amount of work.
+- **Cause:** after an erasure, or a start of all controllers on backups, only the nodes' caches hold the revocations. No controller can tell that from a first start, or a backup from its own disk.
+- **Two earlier fixes** held each call for 2.5 s, in which every running node polls. That left the key valid while every node with the revocation was down. A node also refuses settings of new controllers if it knows one of their authors as revoked, which stays.
+- **Fix:** two majorities that intersect, as a second reader (a model) had proposed. `certificates revoke` fails unless most nodes besides the controllers have the revocation; it is in force all the same. A controller that starts without a running majority marks etcd's data as unverified. Users are refused until most of those nodes have registered after the mark, which each does only after it has returned its settings. The mark is in etcd, so it replaces the flag that controllers passed to those that joined them.
+- **Cost:** after a start of all controllers, `status`, `drain` and the changes fail while half of the other nodes are down, also in a new deployment. The error has the counts. `health` and `flows` need no controller, and sessions are unaffected. `--trust-disk` on one controller serves users anyway, as before. An earlier reading rejected this cost; a right answer now comes first.
+- **What stays:** a switch, proxy, agent or indexer with an empty or old disk accepts the key until it reaches a controller. A capture node also asks its peers. Doing that for every role is unfinished: it needs a call between all kinds of nodes. Refusing users instead would disable `health` on a new node that cannot reach the controllers, and would miss an old disk. A `pki/revoked.json` on the node closes the case.
+- **Impossible:** a node that has lost its disk counts toward the majority, since at a first start none has one. The key is therefore accepted if all nodes of that majority have lost the revocation too.
+- **Short-lived certificates, rejected:** a key that was revoked within its lifetime is still accepted. Renewal needs `ca.key`, which is kept offline, and erased controllers would renew the revoked key too.
+- **Tests:** `TestControllersRefuseUsersUntilMostNodesHaveRegistered`, `TestRevocationIsConfirmedByAMajorityOfTheOtherNodes`, `TestErasedControllersRefuseARevokedOperatorBeforeTheFirstPoll`, `TestRestoredControllersRefuseARevokedOperatorBeforeTheFirstPoll`, `TestNodeRefusesSettingsOfAnAuthorThatItKnowsAsRevoked`. `TestRestoreDiscardsTheChangesOfARevokedOperator` covers `--trust-disk`. The open case has no test.

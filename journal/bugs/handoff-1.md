@@ -17,9 +17,9 @@ blocked, at the first sleep of a command and after each margin. The first versio
 call, in 9 of 60 runs. A slot with a real sshd answers barriers too.
 
 **Fix for your own machines.** They answer no barrier. Before an input that overlaps or interrupts a command with an expected write, the agent now repeats the
-[state check](../state-check.md) until the files match, for up to 5 s. Each check costs a login. After one timeout it waits no more, since the machine may be ahead of the emulator instead.
+[state check](../state-check.md) until the files match, for up to 5 s. Each check costs a login. It compares a mode that the visit has set, but no other, which depends on the machine's umask. After one timeout it waits no more, since the machine may be ahead of the emulator instead.
 
-**Open.** A machine that is slower than that, or a write that the check cannot see, such as a `chmod`, can still be reordered. This needs a session that found no slot, or a program
+**Open.** A machine that is slower than that, or a write that the check cannot see, such as a `touch` or one that restores the same content, can still be reordered. This needs a session that found no slot, or a program
 that blocks on stdin. The check before the promotion then costs only the handoff, unless the late write follows it too. SSH reports nothing between a silent command's
 start and its end, and no finite margin suffices. Waiting for that end would never hand off `echo > f; sleep 600`. Not tried: polling `/proc` through a
 second channel, which would put programs that the attacker never ran into that machine's process list, PIDs and logs.
@@ -28,7 +28,7 @@ second channel, which would put programs that the attacker never ran into that m
 **Test.** `TestReplayKeepsTheOrderAndTheRefusalsOfWrites`, `TestSchedules`,
 `TestReplayGivesASilentWriteItsTime`, `TestPromotionWaitsForASilentWrite`, `TestReplayedInputFollowsTheTextBeforeIt`,
 `TestSlowSlotDelaysTheInputThatFollowsASilentWrite`, `TestBarrierFollowsTheSilentWriteOfABusyProgram`,
-`TestRealOpenSSHAnswersBarriers`, `TestInputWaitsForTheSilentWriteOfASlowExternalMachine`.
+`TestRealOpenSSHAnswersBarriers`, `TestInputWaitsForTheSilentWriteOfASlowExternalMachine`, `TestRenderedCheckNoticesAMissingChmod`.
 
 **Second reader** (a model, by reading). Proposed the repeated check, and agreed that a write stays which changes nothing that the check can see.
 
@@ -36,8 +36,8 @@ second channel, which would put programs that the attacker never ran into that m
 |---|---|
 | A longer wait | It moves the bound. A machine that is ahead of the emulator never matches, so each second is added to its handoff |
 | Waiting for the command's end | Never hands off a command that keeps running |
-| Checking modes, owners and times too | Possible for a `chmod`, and not built. A write that restores the same content would remain |
+| Checking owners and times too | The emulator changes no owner. A time that `touch -d` has set could be compared, which is unfinished. Any other is the replay's own |
 | Polling `/proc` through a second channel | Possible, with the traces named above. A shell that sleeps on its disk looks like one that has blocked |
 | A program of ours on the machine, which answers barriers | Exact, but an external machine is by definition one that runs none. A bundled guest is that option |
 
-**Review of the options** (another model, by reading). A fix is laborious for a write that changes a mode, an owner or a time. By SSH alone it is impossible for the others, since no finite wait tells a slow machine from a finished one. An optional program on the machine would close both, so the limit is a decision of design.
+**Review of the options** (another model, by reading, before modes were compared). A fix is laborious for a write that changes a mode, an owner or a time. By SSH alone it is impossible for the others, since no finite wait tells a slow machine from a finished one. An optional program on the machine would close both, so the limit is a decision of design.

@@ -23,3 +23,6 @@ Refusing the command, or every later handoff, would fail sessions that work toda
 **Second reader** (a model, by reading). Agreed for a third-party decoy, a connection id and a PID. Left to try for `mktemp`, the tested case: the delta has the name that the attacker saw, so a substitute could create that name on the machine instead of drawing another.
 
 **Review of the options** (another model, by reading). A fix is laborious for `mktemp`, and for a free PID where the login is root's. It is impossible for a third-party decoy, a connection id and a PID that is in use.
+
+**Why it stays.** It is unfinished for `mktemp`, and impossible for the rest. Renaming the file after the replay is no shortcut: the shell's variables,
+and files that were written from them, already have the machine's name.
