@@ -37,3 +37,6 @@ One case [remains](bugs/single-agent-1.md).
 
 With each of the eight changes removed in turn, at least one test failed. `TestModel`, `TestModelOfCellTransfer` and `TestModelOfLongOutage` then passed 10,800, 5,400 and 2,700 seeds.
 Reading found one more gap: a restart took orphans for ordinary blobs, and deleted them after `return_ttl`. It has a directed test.
+
+In a lab of two cells with a `return_ttl` of 20 s, 12 OpenSSH clients wrote 200 kB and stayed connected, while one group was cut off for 70 s from just before a change. With the former group away, 10 later read their file. The other two
+had disconnected before the fault, and their visits had expired. With the new group away, all 12 did. The same lab then reported the erasure of one cell's capture nodes, while all its other nodes and the shared agents were down.
