@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"decoysplice/internal/decoy"
+	"decoysplice/internal/decoy/emulator/scheduler"
 	"decoysplice/internal/decoy/full"
 	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
@@ -58,6 +59,9 @@ func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn
 			conn = a.attributeEgress(conn, request)
 		}
 	case target.emulators[binding.Protocol] != nil:
+		if binding.Leg == 0 {
+			scheduler.WaitForShortWork()
+		}
 		conn, err = a.host.openEmulator(request.Decoy, target.emulators[binding.Protocol], binding)
 	default:
 		err = fmt.Errorf("protocol %q has no emulator", binding.Protocol)
