@@ -9,6 +9,7 @@ import (
 
 	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/dataplane/steer"
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 )
 
@@ -61,6 +62,8 @@ func (s *server) registerMetrics(m *monitor.Monitor) {
 			return errors.New("waiting for decoys")
 		case s.pressure.IsOverloaded():
 			return errors.New("overloaded: new connections wait, because decoys or the capture log are slow")
+		case s.pressure.LacksFullMachines():
+			return errors.New("the full machines are overloaded: most handoffs find no slot or pass their hold timeout; cheap sessions are still served")
 		}
 		return errors.Join(s.checkServices(), s.checkSteering())
 	})
@@ -75,10 +78,10 @@ func (r *relay) countEvent(details event.Event) {
 	case event.HandoffAbort:
 		cause, _, _ := strings.Cut(details.Cause, ":")
 		counters.aborts.Increment(cause)
-		r.countHandoff("aborted")
+		r.countHandoff("aborted", cause == "hold timeout" || cause == "no slot")
 	case event.Commit:
 		if counters.commits.Increment(details.Cause); details.Cause == event.CauseHandoff {
-			r.countHandoff("committed")
+			r.countHandoff("committed", false)
 		}
 	case event.Vote:
 		if details.Fallback {
@@ -89,8 +92,10 @@ func (r *relay) countEvent(details event.Event) {
 	}
 }
 
-func (r *relay) countHandoff(outcome string) {
+func (r *relay) countHandoff(outcome string, isLate bool) {
 	if !r.handoffStartTime.IsZero() {
+		// A service without a full machine has no load to report.
+		r.server.pressure.ObserveHandoff(isLate && r.server.decoys.HasAvailableDecoy(protocol.Full, r.binding.Persona, r.binding.Protocol))
 		r.server.metrics.handoffs.Increment(outcome)
 		r.server.metrics.handoffStall.Observe(time.Since(r.handoffStartTime).Seconds())
 		if outcome == "committed" && time.Since(r.handoffStartTime) <= event.MaxUnnoticedStall {

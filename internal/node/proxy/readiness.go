@@ -7,6 +7,7 @@ import (
 
 	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/generic"
 )
 
@@ -41,7 +42,7 @@ func (s *server) checkServices() error {
 			if protocolName == generic.RawName && !current.hasRawDecoys[service.Persona] {
 				continue
 			}
-			if protocolName = current.deployment.GetDecoyProtocol(protocolName); !s.decoys.CanStartSession(service.Persona, protocolName) {
+			if protocolName = current.deployment.GetDecoyProtocol(protocolName); !s.decoys.HasAvailableDecoy(protocol.Cheap, service.Persona, protocolName) {
 				return fmt.Errorf("no cheap %s decoy of the persona %q is available for port %s", protocolName, service.Persona, port)
 			}
 		}

@@ -53,10 +53,10 @@ func (p *Pool) IsConnected() bool {
 	return false
 }
 
-// CanStartSession reports whether a cheap decoy of the persona and protocol is available.
-func (p *Pool) CanStartSession(personaName, protocolName string) bool {
+// HasAvailableDecoy reports whether a decoy of the tier, persona and protocol is available.
+func (p *Pool) HasAvailableDecoy(tier protocol.Tier, personaName, protocolName string) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	candidates := p.listCandidatesLocked(Request{Tier: protocol.Cheap, Binding: protocol.Binding{Persona: personaName, Protocol: protocolName}})
+	candidates := p.listCandidatesLocked(Request{Tier: tier, Binding: protocol.Binding{Persona: personaName, Protocol: protocolName}})
 	return slices.ContainsFunc(candidates, func(option candidate) bool { return option.available })
 }

@@ -46,11 +46,13 @@ var ErrOverloaded = errors.New("the proxy is overloaded")
 // Controller is safe for concurrent use. Its zero value admits everything until Start.
 type Controller struct {
 	opens, logWaits gauge
-	stalls          gauge
-	saturation      saturationGauge
-	level           atomic.Int32
-	isOverloaded    atomic.Bool
-	departureCount  atomic.Int64
+	// Each kind has its own median, or the many samples of the log would hide saturated cheap hosts.
+	openStalls, logStalls gauge
+	saturation            saturationGauge
+	handoffs              handoffGauge
+	level                 atomic.Int32
+	isOverloaded          atomic.Bool
+	departureCount        atomic.Int64
 
 	mutex sync.Mutex
 	// allowance is added to credit in each interval. It is 0 before Start.
@@ -82,10 +84,10 @@ func (c *Controller) Start(ctx context.Context, processorCount int, readCPUTime 
 }
 
 // ObserveOpen takes the time to open a cheap decoy. An open does almost no work,
-// so this measures the queues of proxy, agent and decoy host.
+// so this measures the queues of proxy, agent, decoy host and emulators.
 func (c *Controller) ObserveOpen(decoyName string, latency time.Duration) {
 	c.opens.addSample(latency, openDelayLimit)
-	c.stalls.addSample(latency, stallDelayLimit)
+	c.openStalls.addSample(latency, stallDelayLimit)
 	c.saturation.addOpen(decoyName, latency)
 }
 
@@ -95,7 +97,7 @@ func (c *Controller) ObserveCPULoad(percent int) { c.saturation.cpuPercent.Store
 // ObserveLogWait takes the time for which a reply has waited for the capture log.
 func (c *Controller) ObserveLogWait(latency time.Duration) {
 	c.logWaits.addSample(latency, logDelayLimit)
-	c.stalls.addSample(latency, stallDelayLimit)
+	c.logStalls.addSample(latency, stallDelayLimit)
 }
 
 // GetLevel takes no lock.
@@ -136,7 +138,9 @@ func (c *Controller) spendCreditLocked() {
 }
 
 func (c *Controller) finishInterval(usedCores float64) {
-	level, stallLevel := max(c.opens.computeLevel(), c.logWaits.computeLevel()), c.stalls.computeLevel()
+	c.handoffs.finishInterval()
+	level := max(c.opens.computeLevel(), c.logWaits.computeLevel())
+	stallLevel := max(c.openStalls.computeLevel(), c.logStalls.computeLevel())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.usedCores = rateDecay*c.usedCores + (1-rateDecay)*usedCores

@@ -106,6 +106,21 @@ func TestStarvedProxyLimitsAdmission(t *testing.T) {
 	}
 }
 
+func TestFastLogHidesNoStallOfCheapHosts(t *testing.T) {
+	var c Controller
+	c.ObserveOpen("decoy", time.Millisecond)
+	for range 5 * time.Second / interval {
+		c.ObserveOpen("decoy", time.Second)
+		for range 20 {
+			c.ObserveLogWait(time.Millisecond)
+		}
+		c.finishInterval(guaranteedCores / 2)
+	}
+	if c.gain == 0 || c.GetLevel() != Congested {
+		t.Errorf("the gain is %.2f at level %d, expected a limit at Congested", c.gain, c.GetLevel())
+	}
+}
+
 func TestLevelNeedsManySlowSamplesAndFallsByItself(t *testing.T) {
 	var g gauge
 	observe := func(count int, latency time.Duration, expected Level) {
