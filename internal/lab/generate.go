@@ -84,7 +84,7 @@ func Generate(ctx context.Context, options Options) error {
 	if err := removeEarlierState(directory); err != nil {
 		return err
 	}
-	if err := writeFiles(directory, plan, deployment, options.Rules); err != nil || len(options.Hosts) == 1 {
+	if err := writeFiles(directory, plan, deployment, options.Rules); err != nil || len(options.Hosts) == 1 && !options.ComputesHostKeys {
 		return err
 	}
 	return deployment.ComputeHostKeys(ctx)

@@ -29,6 +29,8 @@ type Options struct {
 	Detach bool
 	// Rejoin makes Start return without waiting for the other hosts, which may be down.
 	Rejoin bool
+	// ComputesHostKeys makes Generate compute the RSA keys, so that no login waits for one. Several hosts imply it.
+	ComputesHostKeys bool
 	// StartTimeout limits the start of the lab, and of each of its virtual machines.
 	StartTimeout time.Duration
 

@@ -91,6 +91,7 @@ func Prepare(ctx context.Context, directory, workloadPath string, settings histo
 	options.AllServices, options.Variety, options.AllPorts = w.Decoys.AllServices, w.Decoys.Variety, w.Decoys.AllPorts
 	options.ReturnTTL = workload.ConvertSeconds(w.ReturnTTLSeconds)
 	options.StandIn = lab.StandIn{InjectFile: filepath.Join(directory, injectFileName), JournalDirectory: filepath.Join(directory, journalDirectoryName)}
+	options.ComputesHostKeys = true
 	return lab.Generate(ctx, options)
 }
 
