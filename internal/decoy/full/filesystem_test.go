@@ -33,6 +33,12 @@ func TestRootOnlySlotMountsASysfsOnlyForItsInterfaces(t *testing.T) {
 	neighbor.expectOutput(listIdleDevices, "2\nlo\n")
 }
 
+func TestEndedSandboxNeedsNoNetworkDevices(t *testing.T) {
+	slot := acquireSlot(t, startMachine(t, Options{}), newBinding("ssh", "root"))
+	testenv.RequireNoError(t, slot.Close())
+	testenv.RequireNoError(t, slot.(*sandboxSlot).sandbox.MountNetworkDevices())
+}
+
 func TestRootOnlySysShowsWhatAnUnprivilegedUserOfTheHostSees(t *testing.T) {
 	requireHostRoot(t)
 	const survey = `exec 2>&1; cd /sys; export LC_ALL=C; find bus/cpu class/mem devices/virtual/mem module/printk -printf '%p %M %s %l\n' | sort; ls -f class/tty

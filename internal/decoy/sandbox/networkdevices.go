@@ -22,7 +22,7 @@ func (s *Sandbox) MountNetworkDevices() error {
 		}
 		result <- err
 	})
-	if err := <-result; err != nil {
+	if err := <-result; err != nil && !errors.Is(err, os.ErrProcessDone) { // An ended sandbox needs none.
 		return fmt.Errorf("mount the network devices in /sys: %w", err)
 	}
 	return nil
@@ -30,15 +30,15 @@ func (s *Sandbox) MountNetworkDevices() error {
 
 // enterNamespaces gives the calling thread the sandbox's network and root.
 func (s *Sandbox) enterNamespaces() error {
-	guest, err := unix.PidfdOpen(s.process.Pid, 0)
+	err := unix.Unshare(unix.CLONE_FS)
 	if err != nil {
-		return os.NewSyscallError("pidfd_open", err)
-	}
-	defer unix.Close(guest)
-	if err := unix.Unshare(unix.CLONE_FS); err != nil {
 		return os.NewSyscallError("unshare", err)
 	}
-	return os.NewSyscallError("setns", unix.Setns(guest, unix.CLONE_NEWNET|unix.CLONE_NEWNS))
+	handleErr := s.process.WithHandle(func(guest uintptr) { err = unix.Setns(int(guest), unix.CLONE_NEWNET|unix.CLONE_NEWNS) })
+	if errors.Is(err, unix.ESRCH) {
+		return os.ErrProcessDone
+	}
+	return errors.Join(handleErr, os.NewSyscallError("setns", err))
 }
 
 // mountNetworkDevices can trust its paths, since no program can change /sys. Only an
