@@ -41,6 +41,9 @@ func (c *Control) expire(cause error) {
 	c.cancel(fmt.Errorf("no connection for %s: %w", c.gracePeriod, cause))
 }
 
+// End ends the incarnation and its legs, without a grace period.
+func (c *Control) End(cause error) { c.cancel(cause) }
+
 // GetConnectionContext returns a context that ends with the latest connection.
 func (c *Control) GetConnectionContext() context.Context { return c.connection.Load().ctx }
 

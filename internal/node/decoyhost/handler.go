@@ -147,6 +147,7 @@ func (a *agentHandler) findSlot(id uint64) *leasedSlot {
 }
 
 func (a *agentHandler) HandleFrame(frame link.Frame) error {
+	a.host.incarnations.endEarlierIncarnations(a.control)
 	if frame.Type == link.FrameReportAck {
 		return a.handleReportAck(frame)
 	}

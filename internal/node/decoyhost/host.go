@@ -33,14 +33,15 @@ const eventQueueLimit = 8192
 
 // Host runs many emulated decoys or full machines.
 type Host struct {
-	adapters    map[string]protocol.Adapter
-	standIn     *standin.StandIn
-	members     map[string]*member
-	watchdog    watchdog
-	activities  *activityQueue
-	reports     *reportQueue
-	generations generationQueue
-	restores    restoreQueue
+	adapters     map[string]protocol.Adapter
+	standIn      *standin.StandIn
+	members      map[string]*member
+	watchdog     watchdog
+	activities   *activityQueue
+	reports      *reportQueue
+	generations  generationQueue
+	restores     restoreQueue
+	incarnations incarnationList
 	// isWhole makes the host confirm each release, for which the reset waits.
 	isWhole bool
 	events  chan event.Egress
@@ -168,6 +169,7 @@ func (h *Host) Serve(ctx context.Context, listener net.Listener) {
 	workers.Go(func() { h.activities.forwardFrames(ctx, h.reports) })
 	link.Serve(ctx, listener, func(ctx context.Context, control *link.Control) link.Handler {
 		handler := &agentHandler{ctx: ctx, host: h, control: control, workers: &workers}
+		h.incarnations.addIncarnation(ctx, control)
 		workers.Go(func() { control.Send(link.FrameReportAck, nil) })
 		if h.hasFullMachine() {
 			workers.Go(func() {
