@@ -5,6 +5,13 @@ import (
 	"time"
 )
 
+const (
+	// lateShareDecay averages over 10 s.
+	lateShareDecay = 1 - float64(TickInterval)/float64(10*time.Second)
+	// tolerableLateShare is the lateShare at which a standby gets a quarter of the sessions of a prompt one.
+	tolerableLateShare = 0.02
+)
+
 // ChannelEffects is the owner's connection to a standby.
 type ChannelEffects interface {
 	// Wake must lead to a call of Channel.TakeBatch.
@@ -33,6 +40,8 @@ type Channel struct {
 	termState
 	// isAvailable is the standby's word that it accepts transfers.
 	isAvailable bool
+	// lateShare is the recent share of ticks at which a batch had waited for over a whole tick.
+	lateShare float64
 
 	// buffer has the batch after sentBatch, unless it is empty.
 	buffer                []byte
@@ -87,6 +96,18 @@ func (c *Channel) getLag() time.Duration {
 		return 0
 	}
 	return c.sender.now - c.batches[0].startTime
+}
+
+func (c *Channel) updateLateShare() {
+	if c.lateShare *= lateShareDecay; c.getLag() > TickInterval {
+		c.lateShare += 1 - lateShareDecay
+	}
+}
+
+// getCost orders the standbys of one rank for a new session. Each of its replies will wait for that one alone.
+func (c *Channel) getCost() float64 {
+	slowness := c.lateShare + tolerableLateShare
+	return float64(len(c.sessions)+1) * slowness * slowness
 }
 
 // GetBatchSize returns the size of the next batch so far.

@@ -159,6 +159,27 @@ func TestFlappingProxyCausesNoCascade(t *testing.T) {
 	w.requireSessions(0, stallLimit)
 }
 
+func TestNewSessionsAvoidAStandbyThatStallsBriefly(t *testing.T) {
+	const sessionCount = 60
+	w := startCluster(t, 4, 3)
+	slow := w.processes["proxy1"]
+	for range sessionCount {
+		slow.isPaused = true
+		w.runFor(3 * TickInterval)
+		w.resumeProcess(slow.name)
+		w.runFor(6 * TickInterval)
+		w.openSession("proxy0")
+	}
+	w.runFor(time.Second)
+	w.requireSessions(0, stallLimit)
+	for name, connection := range w.processes["proxy0"].proxy.outgoing {
+		count := len(connection.channel.sessions)
+		if name == slow.name && count > sessionCount/10 || name != slow.name && count < sessionCount/3 {
+			t.Errorf("%s is the standby of %d sessions, expected the others to share nearly all that %s would get", name, count, slow.name)
+		}
+	}
+}
+
 func TestSuccessorThatIsSlowedByItsAdoptionsKeepsThem(t *testing.T) {
 	w := startCluster(t, 3, 3)
 	w.killProcess("proxy0")

@@ -62,6 +62,7 @@ func (s *Sender) Tick() {
 	})
 	s.now += TickInterval
 	for _, channel := range slices.Clone(s.channels) {
+		channel.updateLateShare()
 		channel.runTick()
 	}
 	for len(s.unassigned) > 0 && s.selectChannel() != nil {
@@ -88,7 +89,7 @@ func (s *Sender) HandleReply(arbiterName string, reply Message) {
 func (s *Sender) selectChannel() (best *Channel) {
 	for _, channel := range s.channels {
 		rank := channel.getRank()
-		if rank > rankUnusable && (best == nil || rank > best.getRank() || rank == best.getRank() && len(channel.sessions) < len(best.sessions)) {
+		if rank > rankUnusable && (best == nil || rank > best.getRank() || rank == best.getRank() && channel.getCost() < best.getCost()) {
 			best = channel
 		}
 	}
