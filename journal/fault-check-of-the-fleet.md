@@ -53,3 +53,24 @@ The two checks of `services-5` closed no connection. In the first, one of two ov
 Its log was not kept, so the cause is unknown. The load was not repeated after `services-5` and `variety-1`.
 
 `df` also grows at a database's first use ([services-1](bugs/services-1.md)).
+
+## The acceptance list
+
+The author of the fixes of `services-2` to `services-4` ran this on the builds from 8be47762 to 6e26ef42, on the same kind of overloaded VM. The lab was
+`lab up --all-services --cheap ssh=400,telnet=3,smtp=3,postgres=3,mysql=3`, and each client ran under `lab exec attacker`.
+
+| Criterion | Commands | Result |
+|---|---|---|
+| One address has five services | `nmap -sT -p 1-1024,3306,5432,8080`, then `ssh`, `telnet`, `swaks`, `psql` and `mariadb` | Held: 22, 23, 25, 3306 and 5432 |
+| A file works through the other services | `echo` over Telnet, read by `pg_read_file`; `COPY TO`, read by `LOAD_FILE` and SSH; `INTO DUMPFILE`, read over SSH and Telnet | Held. Neither database could use `/root` |
+| So does a key | `COPY ... TO '/var/lib/postgresql/.ssh/authorized_keys'`, then `ssh -i` as `postgres` | Held. A first attempt wrote to `~/.ssh`, which the server's `sh` did not expand, as it has no `HOME` |
+| Local clients see a table from the network | `psql` and `mariadb` over SSH, on the socket and on loopback | Held. A wrong password was refused on loopback |
+| `ss` and `ps` agree with nmap | `ps -eo pid,comm` and `ss -Hltn` over Telnet: first, after a handoff, and after both databases had started | Held, with equal PIDs. The first `ss` is itself answered by a slot |
+| Another source sees none of it | `ssh -b`: `ls /tmp`, `psql`, and the key | Held |
+| 400 addresses give 50 combinations, and each hands off | One `ssh` connection each: `nproc`, the CPU model, `MemTotal`, `df -h`, users and a digest of the bait; `factor 91`; the same again | Held: 400 combinations, 72 of hardware alone. All 400 handed off at `factor`, 206 to one machine and 194 to the other, and no value changed |
+| 100 Telnet sessions hand off; conformance; fuzzing | `go test ./test/e2e -run TestEveryProtocolConforms`; `go test ./internal/protocol/telnet -fuzz FuzzAttackerStream -fuzztime 20s` | Held: 218,873 inputs |
+| The containment tests cover the wider sinkhole | `go test ./test/containment`, with HTTP on 41234, TLS on 8443, SMTP on 587 and forwarding | Held |
+| A workload has this under faults | `decoybench run workloads/fleet.yaml`, once | No violation in 8,579 exchanges, 517 reads of state and 69 migrations, and no flagged session. 87.6% of 129 handoffs were unnoticed. It has no SMTP script and no raw port |
+| The journal has the cost at the peak | [one-machine.md](one-machine.md#cost-of-the-fleets-features-at-the-peak) | Measured at a twentieth of the peak only. Full hosts need more CPU time, and the unnoticed rate falls |
+
+`examples/fleet.yaml` has 61 lines. `systemctl stop postgresql` removed the port from `ss` and closed network logins; after `start` and the removal of `psql`, those worked again.

@@ -36,4 +36,4 @@ The other seven reached the hold timeout of 5 s, in two bursts. None diverged.
 | Unmounting | 9.0, 10.6, 8.5 | 11.5, 12.3, 10.6 |
 | Stacked mounts, and no wait for the guest | 10.5, 9.4, 8.5 | 12.5, 11.4, 11.3 |
 
-So variety adds about 2 ms to a replay, and those cores showed no gain from stacking. The benchmark's lab has no variety, so its cost at the peak is not measured.
+So variety adds about 2 ms to a replay, and those cores showed no gain from stacking. [Its cost at the peak](one-machine.md#cost-of-the-fleets-features-at-the-peak) was measured later, with the other features.

@@ -9,4 +9,4 @@ State: fixed
 - **A surprise:** with SCRAM, `psql -h localhost` failed with `could not find digest for NID UNDEF`. libpq cannot bind a channel to the template's Ed25519 certificate, which is now ECDSA.
 - **Rejected:** `samehost` in `pg_hba.conf`. It opens a netlink socket at each login, which would add `eth0` to every database's slot.
 - **Left:** PostgreSQL trusts a local client that connects to the address of `eth0`, as it does the proxy's sessions. A server keeps one password for an account. Slots of earlier builds keep their `pg_hba.conf`.
-- **Test:** `TestLocalClientsNeedThePersonasPasswords`.
+- **Test:** `TestLocalClientsNeedThePersonasPasswords`, `TestServicesOfAnAddressShareOneMachine`.
