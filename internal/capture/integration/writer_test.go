@@ -3,6 +3,7 @@ package integration
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"syscall"
@@ -71,6 +72,37 @@ func TestWritesContinueWhenOneNodeFails(t *testing.T) {
 			attacker.requireTwoCopies(t, cluster.NewReader())
 		})
 	}
+}
+
+func TestSessionContinuesAfterARestartBesideAStoppedNode(t *testing.T) {
+	cluster := startCluster(t, fastRepair, "a", "b", "c")
+	attacker, restarted := openSession(cluster.NewWriter("proxy")), cluster.Nodes[0]
+	attacker.writeExchanges(t, 1)
+	cluster.Nodes[1].Stop()
+	for seed := range uint64(3) {
+		attacker.writeExchanges(t, 1)
+		restarted.CutPower(rand.New(rand.NewPCG(seed, 1)))
+		restarted.Start()
+	}
+	attacker.writeExchanges(t, 1)
+}
+
+func TestSessionsContinueOnAnErasedAndAnAddedNodeBesideAStoppedOne(t *testing.T) {
+	cluster := startCluster(t, fastRepair, "a", "b", "c")
+	w := cluster.NewWriter("proxy")
+	older := openSession(w)
+	older.writeExchanges(t, 1)
+	cluster.Nodes[2].Stop()
+	eraseDisks(cluster.Nodes[0])
+	younger := openSession(w)
+	younger.writeExchanges(t, 1)
+	older.writeExchanges(t, 1)
+
+	cluster.AddNode("d")
+	w.SetNodes(cluster.ListCaptures())
+	cluster.Nodes[1].Stop()
+	younger.writeExchanges(t, 20)
+	older.writeExchanges(t, 20)
 }
 
 func TestKeystrokesDoNotWaitForBulkOfOtherSessions(t *testing.T) {

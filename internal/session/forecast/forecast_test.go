@@ -195,3 +195,25 @@ func TestSpareCPUReplaysAnySessionThatLingers(t *testing.T) {
 		}
 	}
 }
+
+func TestBenignContextAppliesOnlyToItsProtocolAndItsPredecessor(t *testing.T) {
+	table := &Table{}
+	runBenign(table, 1000, 0, "id", "uname", "exit")
+	hasTimeout := func(protocolName string, classes ...string) bool {
+		table.sessionCount = 0
+		s, allowance := table.StartSession(protocolName, testSlotCost), Allowance{}
+		for _, class := range classes {
+			allowance = s.ObserveStep(Step{Class: class, ThinkTime: testThink, IsCommand: true})
+		}
+		return allowance.IdleTimeout != NoTimeout
+	}
+	if hasTimeout("ssh", "id", "uname") {
+		t.Error("the benign context has an idle timeout")
+	}
+	if !hasTimeout("ssh", "uname") || !hasTimeout("ssh", "uname", "id") || !hasTimeout("ssh", "id", "uname", "w") {
+		t.Error("a new context has no idle timeout")
+	}
+	if !hasTimeout("smtp", "id", "uname") {
+		t.Error("the context has no idle timeout in another protocol")
+	}
+}
