@@ -288,3 +288,56 @@ Another model read these, and wrote none of them.
 |---|---|---|
 | `checkRepair` in the visit model | The next disk loss also waits for two copies of each proposed blob | Stricter on repair, which now has to make those copies. It postpones that fault, so `pendingblob_test.go` has the case |
 | `TestProxyBehindTheSwitchesTakesNoFlows` | The proxy gets no 10 s of lag | Stricter. `TestVersionIsRequiredAfterTheLagTimeout` has that time, at the switch |
+
+## Changes from 90357fc8 to 4bf56c1b
+
+A model that wrote none of them read these. Added cases and mechanical edits are omitted. No existing workload, seed or scoring rule changed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestHandoffDeliversNothingBeforeCommitIsDurable`, and the order of effects in other tests of handoffs, failovers and votes | `TestReplyToATriggerSharesTheSyncOfItsCommit`: the machine delivers at once, and the proxy's write barrier holds the bytes | As strict on the promise, one layer lower: `TestOutputWaitsForTheCommitOfAHandoff` stops a capture node and requires silence. The former primary still closes only after the commit is durable |
+| Mutant "delivery before the commit is durable" | Removes the barrier of the simulator's proxy, not a line of the product | **Weaker**: it shows that the invariant can fail, but no longer mutates the product. The test above covers the real barrier, and failed when that was removed |
+| `TestVoteIsRepeatedIfWinnerFailsBeforeDelivery` | A full send window holds the reply, not the commit | As strict: the same state by its remaining cause |
+| `promotionCrashPoints` | "old primary closed" is now "reply released", with the same pattern. "commit appended" accepts any next effect | The same five crashes. A reply can now precede the close, so no point is certain to fall after the old primary's close |
+| `TestKnownIssuesOfDatabasesBesideAShell` | `TestLocalClientsNeedThePersonasPasswords`, `TestSystemctlControlsTheDatabases`, `TestDiskUseOmitsTheStartOfADatabase`, `TestLoginsAndSnapshotsNeedNoClientOfTheSlot` | Each of its four cases now requires the right result |
+| `TestKnownIssueOfAChangeTimeThatIsTheSlots` | Uses `du`; its former steps are `TestReplayedFileShowsItsOriginalChangeTime` | Stricter: Perl must show an offset of 0, also without root |
+| `startCluster` of the controller's tests | Its controllers serve users as with `--trust-disk` | As strict for those tests, which start few nodes. `TestControllersRefuseUsersUntilMostNodesHaveRegistered` and the labs use the default |
+| `TestSessionsThatLingerSpendTheBudgetOfAnEscalation` | A new context loses its timeout after 30 s of cost, not 4 s | Follows the new behavior |
+| `TestSharedFilesAreUnchangedByAnotherSlot` | Expects the new last line of `pg_ident.conf` | As strict: an appended line still fails it |
+| `TestModel` in `visit` | Also prepared ballots, dirty slots, and moves during a handoff; so other sequences from the same seeds | Stricter |
+| `TestRootOnlySysShowsWhatAnUnprivilegedUserOfTheHostSees` (new) | Later lost `bus/platform` and the list of modules | Looser on purpose: the host can load a module between the two listings |
+
+## The other deleted tests of 8d213c5
+
+The same reader compared these 64 with today's tests. "Replaced" means that the successor is as strict. "Deleted" means that the mechanism is gone,
+and names the tests of its promise. The restored tests passed 30 runs, and had no further reader.
+
+| Tests of 8d213c5 | Verdict | Today |
+|---|---|---|
+| `TestBridgeForwardsNoFrameOfADecoy`, `TestRenamedInterfaceStaysContained`, `TestMachineIsUnreachableWithoutTheTables`, `TestKnownIssueOfABridgedInterfaceWithoutTables` | Replaced | `TestNoChangeOpensARouteWhileTheAgentIsStopped` has each change without any table, sends all probes, and observes the machine and the target. `TestInterfaceThatHasNotBeenMovedIsContained` has the bridge with tables, and the control. `TestNoPacketPassesWhileTheRulesAreDeleted` repeats the flush |
+| `TestFenceFindsEveryDurableRecordAndSparesOtherSessions`, `TestFenceSurvivesPowerLoss`, `TestFenceSurvivesTheReplacementOfEveryDisk` | Deleted with the capture nodes' fences | One owner: `TestArbitersThatHaveLostTheirVotesConfirmNoFormerOwner`, `TestProxyThatResumesDuringATakeoverForwardsNoInput`, `TestPartialPartitionLeavesOneOwner`. A whole log: `TestSuccessorRepliesAfterEarlierRecordsHaveTwoCopies` |
+| `TestSessionContinuesAfterARestartBesideAStoppedNode` | **Was lost** | Restored unchanged |
+| `TestAddedNodeDoesNotStallASessionThatIsYoungerThanTwoDisks` | **Was lost** | Restored as `TestSessionsContinueOnAnErasedAndAnAddedNodeBesideAStoppedOne`, in which the older session must not stall either |
+| `TestFormerOwnerLeavesThePrimaryToItsBackup` | Replaced | `TestFormerOwnerLeavesThePrimaryToItsSuccessor` |
+| `TestStoppingProxyKeepsTheCheckpointsOfSilencedSessions`, `TestStoppingProxyWithoutTheLogRemovesItsCheckpoints` | Replaced | `TestStoppingProxyGivesItsSessionsAway`, `TestStoppingProxyClosesTheSessionsThatItsStandbyRefuses` |
+| `TestCopiesOfTwoOwnersUseDifferentSlots`, `TestClosedSessionReplacesASlotThatItsAgentNeverConfirms`, `TestDrainWaitsForWritesThatHaveNoSlot` | Replaced | `TestIrreproducibleSessionKeepsItsWritesAcrossAMove`, `TestWriteSurvivesAnAgentThatFailsDuringItsSessionsClose`, `TestDrainedProxyIsNotNeededForWritesThatHaveNoSlot` |
+| `TestCopyHasTheSessionsStateOrFails`, `TestCopyIgnoresTheStatusOfACommandWhoseOutputWasClosed`, `TestFinalCopyEndsAtAMissedPrompt`, `TestPinnedTranscriptIsNeverCopied`, `TestStalledCommandBesideATerminalDoesNotEndTheCopies`, `TestChangesAreRetainedAfterAttackerLeaves`, `TestLostRetainedFollowerIsReplaced` | Deleted with copies and retained followers | `TestWriteIsAppendedBeforeItsReplyAndTakesNoSlot`, `TestSlotIsPromotedOnlyAfterItHasAppliedTheLog`, `TestVisitsMatchTheirModel` |
+| `TestCopyInterruptsABlockedCommandAfterTheOriginalDelay`, `TestKnownIssueOfAnInterruptThatIsReplayedEarly`, `TestKnownIssueOfAnInterruptAfterSlowProgramsBetweenSleeps` | Replaced | `TestInterruptWaitsForTheLastSleepOfASlowSlot`, `TestInterruptedCommandsKeepExactlyTheirWrites` |
+| `TestCommandThatOutlivesItsConnectionGetsASlot`, `TestFollowerGetsTheHalfCloseAndOutlastsTheCloseTimeout` | Deleted with retained followers | `TestCommandThatOutlivesItsConnectionHasItsWritesStored`, `TestSessionThatLeavesAJobIsHandedOffAtItsClose`, `TestHangUpLetsACommandFinish` |
+| `TestCheckpointThatPrecedesTheRetentionConfirmsNoFurtherWrite`, `TestSessionWithoutTranscriptConfirmsNoFurtherWrite` | Replaced | `TestSessionWithoutTranscriptStoresItsWrites` requires the write, where they accepted a close |
+| `TestNoWriteIsConfirmedBesideAnUnrepeatableRefusal`, `TestUnrepeatableRefusalClosesNoSessionThatLacksNoSlot`, `TestWithheldRefusalWaitsForATargetThatMakesProgress` | Deleted with withheld refusals | `TestWriteIsConfirmedBesideAnUnrepeatableRefusal`, `TestUnsupportedInputWaitsForSlowFollower` |
+| `TestWriteIsConfirmedOnlyAfterItsRecord`, `TestWritesThatADecoyCannotReportAreSaved` | Replaced, **with a gap** | `TestWriteIsAppendedBeforeItsReplyAndTakesNoSlot`, `TestWriteOfAThirdPartyIsConfirmedOnlyAfterItsPin`. The machine's tests lack a command that is refused after its channel has closed |
+| `TestSessionThatPassesTheTokenOnDoesNotAskForIt` | Deleted with the handoff that preceded a token's transfer | `TestCommandWaitsForTheTokenAndTheMissingDeltas` requests the token only for a command |
+| `TestOpenInSlotStopsWaitingForAnObsoleteSlot` | Replaced, **with a gap** | `TestLoginStopsWaitingForAnObsoleteSlot` has the decision, but not the end of the pool's open |
+| `TestGenericWritesReachASlotWhenTheVisitReturns` | Replaced | `TestGenericWritesReachASlotWhenTheVisitEscalates`, with the same 4,096 scanners |
+| `TestNoTimeIsStoredWithoutASlotForARealServer` | Replaced | `TestStoredTimeSurvivesAHandoffToARealServer` |
+| `TestDiscardCoversOnlyTheOverlapOfItsSlot`, `TestDiscardOfARefusedCommandKeepsOtherCommands`, `TestDiscardOverlapExcludesRepeatedInputs`, `TestFollowersRunOfARefusedCommandIsDiscarded`, `TestLosingCompetitorIsDiscarded`, `TestEarlierFileReportThatArrivesLaterCausesARetraction` | Deleted with discards | `TestReportsAppearOnceAndOnlyAfterTheirLegIsPromoted`, `TestCompetitorIsPromotedInsteadOfSuspectFollower` |
+| `TestDiscardKeepsWhatOnlyTheLoserReports` | **Reversed on purpose** | `TestReportsAppearOnceAndOnlyAfterTheirLegIsPromoted` requires that no report of a loser shows |
+| `TestEachVersionThatTwoCompetitorsWriteIsInTheFeedOnce`, `TestFileOfTwoMachinesIsInTheFeedOnce`, `TestLosersReportStandsForNoWriteAfterTheCompetition`, `TestVersionThatTheWinnerWritesAgainFollowsADuplicate` | Replaced | `TestLosersReportHidesNoWriteOfTheWinner`, `TestFileOfAnEmulatorIsNotShownAgainForItsReplay` |
+| `TestFilesAreRecordedWithTheirCommands`, `TestKnownIssueOfTheEgressOfAReplayedBackgroundJob` | Replaced | `TestReportsNameTheInputThatStartedTheirAncestor`, `TestEgressNamesTheLegOfItsSlot` |
+| `TestHistoryOutlivesItsLoginRecordWithinTheSizeLimit`, `TestKnownIssueOfARecallFromARemovedHistoryFile` | Deleted: the history is a file of the visit | `TestEmulatorSavesTheHistoryThatBashSaves`, `TestRecallFollowsTheHistoryFile` |
+| `TestSavedLineIsNoCommandIfBashHasReadANewerFile`, `TestKnownIssueOfARecallThatIsSubmittedBeforeItsHandoff`, `TestKnownIssueOfARecallWithOtherHistorySettings` | Replaced | `TestRecalledLineIsReadFromItsEcho`, `TestLogHasTheLineThatASlotRan` |
+| `TestKnownIssueOfAHandoffAfterATabThatIsTypedAhead`, `TestKnownIssueOfConstantsInAVolatileReply`, `TestKnownIssueOfPipesInMessagesThatExceedTheMemoryLimit`, `TestKnownIssueOfSocketCountersThatIncludeOtherSlots` | Replaced by tests of the fixes | `TestHandoffFollowsEditingKeysThatWereTypedAhead`, `TestOnlyTheGaugesOfAVolatileReplyMayChange`, `TestCgroupBoundsPipesInMessages`, `TestRootOnlySocketCountersExcludeOtherSlots`. The last two need root, and the third a delegated cgroup |
+| `TestRepeatedPrefixBecomesBenign` | **Was partly lost**: nothing required that a context is separate by protocol and by order | Restored as `TestBenignContextAppliesOnlyToItsProtocolAndItsPredecessor`, which fails if the hash omits the protocol |
+| `TestEscalationAppliesToItsOwnPrefixes`, `TestLongPrefixIsNeverBenign` | Deleted with prefixes | `TestSessionsThatLingerSpendTheBudgetOfAnEscalation`, `TestReplayWaitsForTheContextThatATriggerMayFollow` |
+| `TestOverloadNeedsManySlowOpensAndEndsByItself` | Replaced | `TestLevelNeedsManySlowSamplesAndFallsByItself` |
