@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"decoysplice/internal/decoy"
-	"decoysplice/internal/decoy/emulator/scheduler"
 	"decoysplice/internal/decoy/full"
 	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
@@ -59,9 +58,6 @@ func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn
 			conn = a.attributeEgress(conn, request)
 		}
 	case target.emulators[binding.Protocol] != nil:
-		if binding.Leg == 0 {
-			scheduler.WaitForShortWork()
-		}
 		conn, err = a.host.openEmulator(request.Decoy, target.emulators[binding.Protocol], binding)
 	default:
 		err = fmt.Errorf("protocol %q has no emulator", binding.Protocol)

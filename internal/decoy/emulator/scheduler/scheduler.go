@@ -29,7 +29,7 @@ type queue struct {
 	virtualTime time.Duration
 	// waiting is ordered by virtual time, and then by arrival.
 	waiting []*Task
-	// requestCount and grantCount number the turns, and the grants of permits.
+	// requestCount and grantCount number the requests for permits, and the grants.
 	requestCount, grantCount uint64
 }
 
@@ -43,12 +43,8 @@ type Task struct {
 	timer     *time.Timer
 	startTime time.Time
 	isWaiting atomic.Bool
-	// excessTime is the run time that a quantum for each call of RunWork has not covered.
-	excessTime time.Duration
-	// requestIndex is the queue's requestCount at the start of the task's turn. A turn lasts for a quantum
-	// of run time, of which turnTime remains, so that pipelined inputs do not each pass the whole queue.
+	// requestIndex is the queue's requestCount at the latest request.
 	requestIndex uint64
-	turnTime     time.Duration
 	// virtualTime rises by the task's run time. An idle task saves no credit.
 	virtualTime time.Duration
 }
@@ -60,7 +56,6 @@ func (q *queue) newTask() *Task { return &Task{queue: q, granted: make(chan stru
 
 // RunWork calls work once the task has a permit.
 func (t *Task) RunWork(work func()) {
-	t.excessTime = max(t.excessTime, 0) - quantum
 	t.acquirePermit()
 	defer t.releasePermit()
 	work()
@@ -76,41 +71,14 @@ func (t *Task) Yield(now time.Time) (hasYielded bool) {
 	return true
 }
 
-// WaitForShortWork waits as long as the last queued task whose inputs are short. A new session calls it,
-// so that established ones go first, and so that its proxy measures their delay. Tasks with long
-// computations do not count: they delay no short command, and so must not limit admission.
-func WaitForShortWork() { processQueue.waitForShortWork() }
-
-func (q *queue) waitForShortWork() {
-	if virtualTime, found := q.findLastShortWork(); found {
-		task := q.newTask()
-		task.virtualTime = virtualTime
-		task.RunWork(func() {})
-	}
-}
-
-func (q *queue) findLastShortWork() (virtualTime time.Duration, found bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for _, task := range slices.Backward(q.waiting) {
-		if task.excessTime < 0 {
-			return task.virtualTime, true
-		}
-	}
-	return 0, false
-}
-
 // IsWaiting reports whether the task waits for a permit.
 func (t *Task) IsWaiting() bool { return t.isWaiting.Load() }
 
 func (t *Task) acquirePermit() {
 	q := t.queue
 	q.mutex.Lock()
-	if t.turnTime <= 0 {
-		q.requestCount++
-		t.requestIndex, t.turnTime = q.requestCount, quantum
-	}
-	t.virtualTime = max(t.virtualTime, q.virtualTime)
+	q.requestCount++
+	t.virtualTime, t.requestIndex = max(t.virtualTime, q.virtualTime), q.requestCount
 	t.isWaiting.Store(true)
 	index := sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].virtualTime > t.virtualTime })
 	q.waiting = slices.Insert(q.waiting, index, t)
@@ -124,8 +92,7 @@ func (t *Task) acquirePermit() {
 }
 
 func (t *Task) releasePermit() {
-	runTime := time.Since(t.startTime)
-	t.virtualTime, t.turnTime, t.excessTime = t.virtualTime+runTime, t.turnTime-runTime, t.excessTime+runTime
+	t.virtualTime += time.Since(t.startTime)
 	if t.timer.Stop() {
 		t.queue.freePermit()
 	}
@@ -139,7 +106,7 @@ func (q *queue) freePermit() {
 	q.grantPermitsLocked()
 }
 
-// grantPermitsLocked gives every second permit to the oldest turn. New tasks do not advance
+// grantPermitsLocked gives every second permit to the longest waiter. New tasks do not advance
 // virtualTime, so a steady stream of them would precede every task that has already run.
 func (q *queue) grantPermitsLocked() {
 	for len(q.waiting) > 0 && q.runningCount < q.getPermitCount() {

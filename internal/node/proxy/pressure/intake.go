@@ -84,7 +84,7 @@ func (c *Controller) Start(ctx context.Context, processorCount int, readCPUTime 
 }
 
 // ObserveOpen takes the time to open a cheap decoy. An open does almost no work,
-// so this measures the queues of proxy, agent, decoy host and emulators.
+// so this measures the queues of proxy, agent and decoy host.
 func (c *Controller) ObserveOpen(decoyName string, latency time.Duration) {
 	c.opens.addSample(latency, openDelayLimit)
 	c.openStalls.addSample(latency, stallDelayLimit)
