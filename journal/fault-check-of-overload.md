@@ -34,7 +34,7 @@ Bugs 3 and 4 give the symptom of [overload-1](bugs/overload-1.md). Its original 
 | 4 | 62 | 14 | 0 |
 | Both | 29 | 16 | 5 |
 
-**Hangs remain**, mostly of uploads. In one, the cheap host's journal has the replies, and the proxy logged none for 10 s. That was not explained.
+**Hangs remain**, mostly of uploads. In one, the cheap host's journal has the replies, and the proxy logged none for 10 s. [overload-1](bugs/overload-1.md) has the likely cause.
 
 ## Twice the capacity
 
@@ -54,6 +54,8 @@ The last column counts the total time of admitted triggers, whichever tier answe
 - `health` was ready 5 s after the load fell, and the median command took 15 ms after 10 s. A falling curve of sessions also stops most arrivals, so that is a lower bound of the recovery.
 
 ## Not fixed
+
+[Later changes](overload.md#saturated-decoy-hosts) cover `health` and the benchmark's keys.
 
 - Admission does not see a saturated cheap host, since an open bypasses the emulators' scheduler. No signal comes from full hosts: `health` stayed ready throughout bug 2.
 - Voters and their competitors raised the load of cheap decoys to 4.9 commands for each one that was answered, against 2.3 in the run above, while under 3% of the votes reached three decoys.
