@@ -56,7 +56,7 @@ Its log was not kept, so the cause is unknown. The load was not repeated after `
 
 ## The acceptance list
 
-The author of the fixes of `services-2` to `services-4` ran this on the builds from 8be47762 to 6e26ef42, on the same kind of overloaded VM. The lab was
+The author of the fixes of `services-2` to `services-4` ran this on the builds from 8be47762 to 6e26ef42, on an overloaded 32-core Intel Xeon VM. The lab was
 `lab up --all-services --cheap ssh=400,telnet=3,smtp=3,postgres=3,mysql=3`, and each client ran under `lab exec attacker`.
 
 | Criterion | Commands | Result |

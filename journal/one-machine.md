@@ -58,7 +58,7 @@ sed 's/^  cheap: {ssh: 260,/  all_services: true\n  all_ports: true\n  variety: 
 decoybench run plain.yaml --scale 0.05 --warmup 60s --duration 100s    # then features.yaml, three times each
 ```
 
-Build 6e26ef42, on 20 cores of a 32-core AMD EPYC VM whose other work kept the load average between 110 and 270. All runs were valid, with no violation. Times are CPU seconds.
+Build 6e26ef42, on 20 cores of a 32-core Intel Xeon VM whose other work kept the load average between 110 and 270. All runs were valid, with no violation. Times are CPU seconds.
 
 | Run | Load average at its start | Full hosts | Proxies | Cheap hosts | Capture | Agents | Unnoticed handoffs; at 150 ms | Flagged sessions |
 |---|---|---|---|---|---|---|---|---|
@@ -74,7 +74,7 @@ The features were not measured one by one. The known parts are variety's 2 ms fo
 On that machine a seed made the first login take 0.11 to 1.37 s in place of 0.003 to 0.21 s. A template for each role would avoid it, but its values differ by address.
 
 With the features, six escalations of database sessions in the measured windows waited 5 s for a slot that had run no command, and then failed for lack of resources; none did without.
-The seed is the likely cause, which was not proven. The first run's other flags were two more such failures in the warm-up, and 11 Modbus replies that took over 2 s, which were not diagnosed.
+The seed is the likely cause, which was not proven. The first run's other flags were two more such failures, and 11 Modbus replies that took over 2 s, which were not diagnosed.
 
 ## Rules in detail
 
