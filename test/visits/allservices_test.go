@@ -117,6 +117,8 @@ func checkShellSeesDatabase(v visitor) {
 	other := v.withSource(1)
 	other.expectOnce("cat /tmp/pg.txt", "cat: /tmp/pg.txt: No such file or directory")
 	other.expectOnce(`psql -At -U postgres -c "SELECT to_regclass('t') IS NULL" scratch`, "t")
+	other.expectOnce("for password in wrong "+v.withService("postgres").Password+"; do PGPASSWORD=$password psql -h localhost -U postgres -c '' &>/dev/null; printf $?; "+
+		"mariadb -h 127.0.0.1 -p$password -e 'DO 0' &>/dev/null; printf $?; done", "2100")
 }
 
 func checkDatabasesSeeEmulatedFile(v visitor) {
