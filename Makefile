@@ -48,7 +48,7 @@ install:
 	install -D -m 644 deploy/sysusers.conf $(DESTDIR)$(PREFIX)/lib/sysusers.d/decoysplice.conf
 	install -D -m 644 deploy/tmpfiles.conf $(DESTDIR)$(PREFIX)/lib/tmpfiles.d/decoysplice.conf
 	install -D -m 644 -t $(DESTDIR)$(PREFIX)/share/decoysplice deploy/monitoring/alerts.yaml deploy/monitoring/dashboard.json
-	for file in README.md CHANGELOG.md NOTICE docs/*.md examples/*/*; do \
+	for file in README.md CHANGELOG.md NOTICE docs/*.md $$(find examples -type f); do \
 		install -D -m 644 $$file $(DESTDIR)$(PREFIX)/share/doc/decoysplice/$$file || exit; done
 
 deb: build

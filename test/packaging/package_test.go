@@ -30,6 +30,7 @@ func TestPackageHasWorkingExecutableAndRestrictedUnits(t *testing.T) {
 	if output := runProgram(t, root+"/usr/bin/decoysplice", "version"); !strings.HasPrefix(output, "decoysplice 1.2.3 ") {
 		t.Errorf("version is %q, expected 1.2.3", output)
 	}
+	runProgram(t, "diff", "--recursive", "../../examples", root+"/usr/share/doc/decoysplice/examples")
 
 	runProgram(t, "mkdir", root+"/etc")
 	runProgram(t, "env", "DPKG_ROOT="+root, root+"/DEBIAN/postinst")
