@@ -35,7 +35,7 @@ Some fixes leave a narrower case, without a test:
 - While no slot is free, Ctrl-C in a [pipeline whose first stage is redirected](bugs/drivers-5.md) can give another `$?` than in a slot, and prevent the session's later handoff.
 - An upload on stdin or by scp has a [guessed name](bugs/fins-1.md) until a decoy reports a file with its content.
 - A follower keeps an [outdated upload](bugs/outages-4.md) that a build before 8d213c5 returned.
-- On a starved machine, a proxy can be without a standby for all its sessions, which are reset if it is killed then.
+- On a starved machine, as at the onset of a flood, a proxy can briefly lack a standby for all its sessions. They are reset if it is killed then.
 - A restored PostgreSQL server has new background PIDs.
 - A visit gets [no archive](bugs/services-4.md) while it has a `MEMORY` table and no `mariadb` client, and no login once it has locked its database's administrators out of both the socket and the network.
 - PostgreSQL asks a local client for [no password](bugs/services-2.md) at the address of `eth0`.
