@@ -13,22 +13,22 @@ import (
 	"decoysplice/internal/base/testenv"
 )
 
-func (c *modelCluster) startOnDisk(name, path string) (closeStore func()) {
+func (c *modelCluster) startOnDisk(path string) (closeStore func()) {
 	next := NewDirectory(returnTTL)
-	defer c.startOwner(name, next)
+	defer c.startOwner("single", next)
 	return next.OpenStore(path)
 }
 
 func TestBlobsOutliveTheProcessButNotTheVisit(t *testing.T) {
 	path := t.TempDir()
 	runOnCluster(t, Owners{Agents: []string{"single"}}, func(t *testing.T, c *modelCluster) {
-		closeStore := c.startOnDisk("single", path)
+		closeStore := c.startOnDisk(path)
 		m, _ := c.enterVisit(t, newBinding(0))
 		commitDeltas(t, m, 700_000)
 		commitDeltas(t, m, 10)
 		leaveVisit(m)
 		closeStore()
-		defer c.startOnDisk("single", path)()
+		defer c.startOnDisk(path)()
 		c.expectPayloadSizes(t, 700_000, 10)
 		time.Sleep(returnTTL + time.Second)
 		if files, err := os.ReadDir(filepath.Join(path, blobDirectoryName)); err != nil || len(files) > 0 {
@@ -93,13 +93,13 @@ func TestStoreOfRelease8d213c5Opens(t *testing.T) {
 func TestOrphansOutliveTheProcess(t *testing.T) {
 	path := t.TempDir()
 	runOnCluster(t, Owners{Agents: []string{"single"}}, func(t *testing.T, c *modelCluster) {
-		closeStore := c.startOnDisk("single", path)
+		closeStore := c.startOnDisk(path)
 		m, _ := c.enterVisit(t, newBinding(0))
 		commitDeltas(t, m, 9000)
 		c.cutOffOwner("single")
 		time.Sleep(returnTTL + time.Minute)
 		closeStore()
-		defer c.startOnDisk("single", path)()
+		defer c.startOnDisk(path)()
 		time.Sleep(returnTTL + time.Minute)
 		c.healNetwork()
 		time.Sleep(2 * time.Second)
