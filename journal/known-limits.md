@@ -8,7 +8,7 @@ The [README](../README.md#known-issues) has the open losses, wrong answers and i
 | Issue | Trigger | Effect | Test |
 |---|---|---|---|
 | [`journal-8`](bugs/journal-8.md) | An external server hangs, and [no replay can replace it](bugs/journal-8.md) | Its sessions wait without a bound | `TestKnownIssueOfAHungExternalServer` |
-| [`reunion-1`](bugs/reunion-1.md) | A visit's connections overlap while no slot is free, and one gets a reply that their later slot cannot reproduce, as from `tty`, or [cannot be replayed](../docs/visits.md). The other then escalates | It closes at its next write, or once the other has written. No confirmed write is lost | `TestKnownIssueOfATerminalThatCannotFollowIntoASlot` |
+| [`reunion-1`](bugs/reunion-1.md) | A visit's connections overlap while no slot is free, and one gets a reply that their later slot cannot reproduce, as from `tty`, or [cannot be replayed](joint-replay.md#rules-in-detail). The other then escalates | It closes at its next write, or once the other has written. No confirmed write is lost | `TestKnownIssueOfATerminalThatCannotFollowIntoASlot` |
 | [`slot-start-1`](bugs/slot-start-1.md) | Other programs on a full host's machine contend for the kernel's network lock | New slots start slowly, and handoffs time out | None: it needs a busy machine |
 | [`paused-handshake`](bugs/paused-handshake.md) | A proxy's process pauses before a connection's login | The client gets no reply or reset for 25 s or more of a long pause | None: it was found by a script |
 | [`overload-1`](bugs/overload-1.md) | A machine gets far more than it can carry | An admitted upload can get no reply or reset for over 10 s | None: it needs a saturated machine |
