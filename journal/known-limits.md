@@ -19,7 +19,7 @@ The [README](../README.md#known-issues) has the open losses, wrong answers and i
 | Issue | Trigger | Effect | Test |
 |---|---|---|---|
 | [`journal-61`](bugs/journal-61.md) | KVM, other kernels, real NICs, a WAN, or clients other than Linux | They are untested | None: each needs other machines |
-| [`journal-62`](bugs/journal-62.md) | A fault after hours of visits | The soak predates visits | None |
+| [`journal-62`](bugs/journal-62.md) | Hours of visits | A leak is not excluded: in [the only hour](final-promise-check.md#soaks), faults restarted the nodes, and three memory figures grew | None |
 
 ## Narrower cases
 
@@ -35,7 +35,10 @@ Some fixes leave a narrower case, without a test:
 - While no slot is free, Ctrl-C in a [pipeline whose first stage is redirected](bugs/drivers-5.md) can give another `$?` than in a slot, and prevent the session's later handoff.
 - An upload on stdin or by scp has a [guessed name](bugs/fins-1.md) until a decoy reports a file with its content.
 - A follower keeps an [outdated upload](bugs/outages-4.md) that a build before 8d213c5 returned.
-- On a starved machine, as at the onset of a flood, a proxy can briefly lack a standby for all its sessions. They are reset if it is killed then.
+- On a starved machine, as at the onset of a flood, a proxy can lack a standby for all its sessions, for seconds. They are reset if it is killed then.
+- Once, a departed visit had [no archive after 11 s](final-promise-check.md#finds), and was lost with its host's machine. The cause is unknown.
+- A login that restores an archive, after its host was silent for a second, [closes](final-promise-check.md#finds) the visit's idle connection.
+- After a Modbus voter wins, the former primary is [dropped as diverged](final-promise-check.md#finds).
 - A restored PostgreSQL server has new background PIDs.
 - A visit gets [no archive](bugs/services-4.md) while it has a `MEMORY` table and no `mariadb` client, and no login once it has locked its database's administrators out of both the socket and the network.
 - PostgreSQL asks a local client for [no password](bugs/services-2.md) at the address of `eth0`.

@@ -18,6 +18,7 @@ Fixed for evictions, for a stop or a crash of the host's process, and by [archiv
   25 shell visits were saved after 9 to 55 ms, with a median of 22 ms, instead of over a second. The agent's job still follows, and took 1 ms to find nothing to do.
   Sending the agent's own job at once was rejected: a slot is also idle while a vote or a failover replaces it, and its archive would refuse the successor.
 - **Open:** a slot is lost, and its visit refused, in the cases of the table below. None gives an older state.
+- **Open, not diagnosed:** in [a fault check](../final-promise-check.md#finds) of e4d91d46, one slot of 529 visits had no current archive 11 s after its last connection, and was lost with its host.
 - **Rejected for a suspension:** copying a running database, whose crash recovery empties unlogged tables and advances sequences; and tar, for which Go writes no sparse files or sockets.
 - **Cost:** on a busy machine, a login and a read took 0.2 s at the median for SSH and MariaDB, with two thirds of the visits on disk. A restored slot has new inode numbers, change times and counters. After a crash, programs that ignore `SIGTERM` run for 3 s (20 s in a database's slot) without recording or a memory limit. Each write to a controller replaces a file of up to 18 KiB.
 - **Evidence,** before the fix for other state: `field.yaml` at scale 0.03 for 8 minutes, with so few descriptors that hosts had no spare resources, ended with 407 visits on disk and no violation, in only 4 reads of state. It lost 19 visits, 16 with programs and 3 with cron jobs, and 23 of their logins were refused. 180 visits that each read back a counter, with 60 slots in memory and two restarts each of the agent and the host, had no wrong read in 2,929 connections.

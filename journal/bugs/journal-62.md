@@ -10,4 +10,6 @@ The project had recorded this limit. It has no script.
 A third run passed all 80 tests without a race, but took 456 s and 3 GB of memory on six cores that it shared with three labs. The package stays out of CI's race run.
 The long soak precedes takeover and visits.
 
-**Since then** the race run includes `capture/integration`. Most of its cost was the race detector's own page faults; see [the journal of CI](../ci.md). The soak remains open.
+**Since then** the race run includes `capture/integration`. Most of its cost was the race detector's own page faults; see [the journal of CI](../ci.md).
+
+**An hour with visits** and 240 faults [ran on 5ebcfcab](../final-promise-check.md#soaks), without a violation. Three memory figures grew by over 5%, and its faults restart the nodes too often to show a slow leak. That remains open.
