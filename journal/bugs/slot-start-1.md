@@ -11,6 +11,6 @@ State: open
 - **Its share:** with 228 sandboxes beside other labs, `cleanup_net` took 56% of one core, and `ilookup` 85% of that. A slot's first `ip r` then took 2.4 s at the median in an overloaded lab, since `eth0` needs about ten netlink calls.
   On an otherwise idle machine it took 12% of a core, under `real.yaml` at scale 0.2.
 - **Done:** pools [follow demand](../steady-state.md), and a trigger takes the first slot that any start provides.
-- **Rejected:** one sysfs for all sandboxes. They would share inodes, and so see each other through `flock` and inotify.
-- **Untried:** an overlay on a shared sysfs, a copy of `/sys` in the image, or the reuse of network namespaces.
+- **Also done:** sandboxes [read one sysfs through their own FUSE mounts](../full-host-kernel-time.md), which removes that search. Mounting it directly was rejected: they would share inodes, and so see each other through `flock` and inotify.
+- **Untried:** the reuse of network namespaces. Other programs can still hold the lock.
 - **Test:** none.
