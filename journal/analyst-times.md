@@ -94,7 +94,20 @@ The hardware is 20 cores of a 32-core Intel Xeon guest, with files in memory. **
 
 A backtest of the million took 70 s in one run, and showed its progress from 2 s on.
 
-**The goal is not shown for all.** The four exports of a visit, `campaigns --json`, `top command`, `top url` and the top values page exceeded 1 s on the busy cores. So did single runs of four others. In quieter moments the new code took 0.54 to 0.63 s for that page, and 0.77 to 1.17 s for the STIX and Cowrie exports. Four further series of runs, most of them incomplete or on intermediate builds, were dominated by the lock below, with up to 14.8 s.
+**On busy cores the goal is missed.** The four exports of a visit, `campaigns --json`, `top command`, `top url` and the top values page exceeded 1 s on the busy cores. So did single runs of four others. In quieter moments the new code took 0.54 to 0.63 s for that page, and 0.77 to 1.17 s for the STIX and Cowrie exports. Four further series of runs, most of them incomplete or on intermediate builds, were dominated by the lock below, with up to 14.8 s.
+
+## On an idle machine
+
+The same benchmark on e4d91d46, with a million sessions and all 32 cores, at a load average of 3. **Each of the 56 commands and 15 pages took under 1 s in all three runs.** These were the slowest:
+
+| | Wall seconds |
+|---|---|
+| `sessions campaigns --json` | 0.74, 0.71, 0.75 |
+| `export bundle {VISIT}` | 0.64, 0.62, 0.63 |
+| `export stix --visit {VISIT}` | 0.56, 0.58, 0.55 |
+| `export cowrie --visit {VISIT}` | 0.54, 0.56, 0.57 |
+| The top values page | 0.48, 0.46, 0.46 |
+| `export pcapng --visit {VISIT}` | 0.44, 0.46, 0.44 |
 
 ## Changes
 
@@ -123,4 +136,4 @@ The hasher copied a wire record into its queue, and again if it arrived out of o
 | Before | 1.88, 2.09, 1.99, 2.35, 2.09, 2.00 | 1.31 to 1.90 |
 | After | 1.98, 2.04, 1.83, 2.07, 1.81, 1.82 | 1.06 to 2.16 |
 
-The medians differ by 7%, which is within the spread. The only run on idle cores was of the old code: 3.46 times the peak, with 1.93 cores. **The new code's rate on idle cores is not measured.** Without large uploads, the 900,000 sessions were indexed in 126 s before and in 164 s after, on busier cores: 5.1 and 3.9 times the peak.
+The medians differ by 7%, which is within the spread. The only run on idle cores was of the old code: 3.46 times the peak, with 1.93 cores. On the idle machine the new code ran at 3.86, 3.42 and 3.44 times the peak, by the earlier method: eight cores, with files in memory. **With the capture nodes and the index on the VM's one disk, and 32 threads, it ran at 2.41, 2.35 and 2.31 times.** Without large uploads, the 900,000 sessions were indexed in 126 s before and in 164 s after, on busier cores: 5.1 and 3.9 times the peak.
