@@ -38,9 +38,11 @@ since a successor sends its checkpoint's bytes at once.
 | A promoted leg's reply is logged at once | One round trip and sync without a visit, also in a won vote and a failover | `TestReplyToATriggerSharesTheSyncOfItsCommit` |
 | A follower that has kept up is checked during think time | One large upload's trigger reached its slot after 29 ms before, and was committed after 2 ms afterwards, in one run each | `TestSlotThatKeepsUpIsCheckedOnceBeforeItsPromotion` |
 | A context in which sessions end has 30 s for those that linger, not 4 | In one trace, 2 of 7 MySQL triggers and 1 of 5 uploads were replayed in time only by this | `TestRareTriggerFindsAFollowerWhereOtherSessionsEnd` |
-| Up to a CPU load of 35%, every session that lingers is replayed | Not measured | `TestSpareCPUReplaysAnySessionThatLingers` |
+| Up to a CPU load of 35%, every session that lingers is replayed | Not isolated | `TestSpareCPUReplaysAnySessionThatLingers` |
 
-The gains in round trips are counted, not timed. Other labs kept the load average at 80 to 240 and shared the kernel's locks, so rates from 33 to 66% said nothing, and clients hung in three of four runs.
+With all changes, 4bf56c1b had 96.3, 97.5 and 97.5% unnoticed on an idle machine, against 90.1 (on a starved host), 100 and 100% for 8d213c5; see [the final comparison](final-comparison.md).
+
+Each change's own gain in round trips is counted. Other labs kept the load average at 80 to 240 and shared the kernel's locks, so rates from 33 to 66% said nothing, and clients hung in three of four runs.
 A trace of each trigger's debt, allowance and pending checks was used instead.
 
 **The dirty mark** had waited for the standby, so that a successor with an earlier checkpoint would find a clean slot and remove it. That successor knows
