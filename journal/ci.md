@@ -149,3 +149,10 @@ sort -rn bin/test/durations.txt | awk '$1 >= 25' > internal/base/testenv/duratio
 ```
 
 The deliberate defects that prove the checker stay out of the source of the product: `test/checker/defectbuild_test.go` inserts all of them into one executable.
+
+## Failures before the release
+
+| Commit | Failure | Cause |
+|---|---|---|
+| bfac338a, at load averages of 100 to 240 | `TestBusySessionsDoNotStallAnother`, with the race detector | Its harness allows 60 s for work on one starved core. It takes 8 s otherwise, with either scheduler. Not changed |
+| e4d91d46 | The linter `unparam` | A test's helper had a constant parameter. Fixed |
