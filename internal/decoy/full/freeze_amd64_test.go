@@ -14,7 +14,7 @@ func stopPerl(t *testing.T, slot decoy.Slot) {
 	t.Helper()
 	err := sandbox.ErrWoken
 	for errors.Is(err, sandbox.ErrWoken) {
-		err = slot.(*sandboxSlot).sandbox.RunFrozen([]string{"perl"}, func() error { return nil })
+		err = slot.(*sandboxSlot).sandbox.RunFrozen(t.Context(), []string{"perl"}, func() error { return nil })
 	}
 	testenv.RequireNoError(t, err)
 }

@@ -66,7 +66,7 @@ func TestSnapshotStopsOnlyTheSleepersThatHaveWoken(t *testing.T) {
 		readers = append(readers, reader)
 	}
 	for _, reader := range readers {
-		err := slot.(*sandboxSlot).sandbox.RunFrozen(nil, func() error {
+		err := slot.(*sandboxSlot).sandbox.RunFrozen(t.Context(), nil, func() error {
 			reader.send(shell.KindData, 0, "\n")
 			reader.readUntil("woken")
 			return nil

@@ -97,7 +97,7 @@ func (s *sandboxSlot) WriteSnapshot(ctx context.Context, hasSession bool, snapsh
 	if err != nil {
 		return err
 	}
-	err = s.sandbox.RunFrozen(serverPrograms, func() (err error) {
+	err = s.sandbox.RunFrozen(ctx, serverPrograms, func() (err error) {
 		header := sandboxHeader{IsShutDown: !s.sandbox.IsIdle(ctx), HasDump: hasDump, StoppedServers: s.listStoppedServers(servers), ShownUsage: &shownUsage}
 		if header.Kernel, err = s.sandbox.ReadKernelState(ctx); err != nil {
 			return err

@@ -1,8 +1,10 @@
 package sandbox
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -11,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/decoy/sandbox/cgroup"
 )
 
 const (
@@ -24,8 +28,8 @@ const (
 // would be reported to a shell with job control, and a freezer needs a delegated cgroup.
 //
 // A stop restarts some timeouts, so a sleeping thread is not stopped, unless it runs one of serverPrograms.
-// The result is ErrWoken if it has run, at most wakeFailureLimit times in a row.
-func (s *Sandbox) RunFrozen(serverPrograms []string, run func() error) error {
+// The result depends on no stop: it is ErrWoken if any thread has run, at most attemptLimit times in a row.
+func (s *Sandbox) RunFrozen(ctx context.Context, serverPrograms []string, run func() error) error {
 	if _, err := os.Stat("/proc/thread-self/children"); err != nil {
 		return fmt.Errorf("the kernel lacks CONFIG_PROC_CHILDREN: %w", err)
 	}
@@ -35,9 +39,13 @@ func (s *Sandbox) RunFrozen(serverPrograms []string, run func() error) error {
 	result := make(chan error, 1)
 	var exitingTracerID int
 	go runOnExitingThread(func() {
-		tracees, err := freezeDescendants(s.process.Pid, &s.sleepers)
+		freezer := s.group.NewFreezer()
+		tracees, stopErr, err := freezeDescendants(s.process.Pid, &s.sleepers, freezer)
 		if err == nil {
-			err = s.sleepers.checkResult(run())
+			err = s.sleepers.countResult(s.runChecked(ctx, run), stopErr)
+		}
+		if err := freezer.Thaw(); err != nil {
+			slog.Warn("a traced program may remain frozen", "error", err)
 		}
 		transfers := findPartialTransfers(tracees)
 		if len(transfers) == 0 || !transferTracers.TryAcquire(1) {
@@ -75,11 +83,11 @@ func runOnExitingThread(run func()) {
 }
 
 // freezeDescendants repeats its walk until that finds no new thread, since a thread can fork before it stops.
-func freezeDescendants(pid int, sleepers *sleeperState) (allTracees []int, _ error) {
+// stopErr is the reason why a thread may still run.
+func freezeDescendants(pid int, sleepers *sleeperState, freezer *cgroup.Freezer) (allTracees []int, stopErr, _ error) {
 	isVisited, startTime := map[int]bool{}, time.Now()
 	for {
 		var tracees []int
-		var traceErr error
 		isComplete := true
 		for _, threadID := range listDescendantThreads(pid) {
 			if isVisited[threadID] {
@@ -96,19 +104,21 @@ func freezeDescendants(pid int, sleepers *sleeperState) (allTracees []int, _ err
 			switch err := interruptThread(threadID); {
 			case err == nil:
 				tracees = append(tracees, threadID)
-			case mayRunUntraced(threadID):
-				traceErr = fmt.Errorf("trace thread %d: %w", threadID, err)
+			case !hasExited(threadID) && !isTracedByThisProcess(threadID): // A thread can have only one tracer.
+				if freezeErr := freezer.FreezeProcess(threadID, startTime.Add(freezeTimeout)); freezeErr != nil {
+					stopErr = fmt.Errorf("trace thread %d: %w, and %w", threadID, err, freezeErr)
+				}
 			}
 		}
 		if isComplete {
-			return allTracees, nil
+			return allTracees, stopErr, nil
 		}
-		err := errors.Join(traceErr, waitForStops(tracees, startTime))
+		err := waitForStops(tracees, startTime)
 		for _, threadID := range tracees {
 			restartSystemCall(threadID)
 		}
 		if allTracees = append(allTracees, tracees...); err != nil {
-			return allTracees, err
+			return allTracees, stopErr, err
 		}
 	}
 }
@@ -126,11 +136,13 @@ func interruptThread(threadID int) error {
 	return unix.PtraceInterrupt(threadID)
 }
 
-// mayRunUntraced is false for a thread that has exited, and for one that waits for a tracer: a program that is frozen
-// in its place, or completeTransfers.
-func mayRunUntraced(threadID int) bool {
-	return readProcFields(fmt.Sprint(threadID, "/status"))["TracerPid"] == "0" && !strings.ContainsRune("ZX", readThreadState(threadID))
+// isTracedByThisProcess is true for a thread in completeTransfers, which runs none of its own code.
+func isTracedByThisProcess(threadID int) bool {
+	tracerID, _ := strconv.Atoi(readProcFields(fmt.Sprint(threadID, "/status"))["TracerPid"]) // Tgkill refuses 0.
+	return unix.Tgkill(os.Getpid(), tracerID, 0) == nil
 }
+
+func hasExited(threadID int) bool { return strings.ContainsRune("ZX", readThreadState(threadID)) }
 
 // readThreadState returns the third field of stat, or X for a thread that is gone.
 func readThreadState(threadID int) rune {

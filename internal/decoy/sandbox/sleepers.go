@@ -9,11 +9,11 @@ import (
 	"strings"
 )
 
-// wakeFailureLimit is the number of calls with ErrWoken after which all threads are stopped.
-const wakeFailureLimit = 8
+// After wakeFailureLimit calls with ErrWoken, all threads are stopped. After attemptLimit, the series fails.
+const wakeFailureLimit, attemptLimit = 8, 12
 
 // ErrWoken reports that a program has run during RunFrozen, whose next call stops it.
-var ErrWoken = errors.New("a sleeping program has woken")
+var ErrWoken = errors.New("a program has woken or was not stopped")
 
 // sleeperState has the threads that RunFrozen leaves in their system calls: those that have slept since the
 // first of a series of calls with ErrWoken. A stop thus prolongs a timeout by no more than that series has taken.
@@ -44,24 +44,16 @@ func (s *sleeperState) leaveAsleep(threadID int) bool {
 	return true
 }
 
-// checkResult returns ErrWoken if a thread has run since leaveAsleep, which may have caused an err of the guest.
-func (s *sleeperState) checkResult(err error) error {
-	if _, isFromGuest := errors.AsType[requestError](err); err == nil || isFromGuest {
-		for threadID, activity := range s.activities {
-			if readActivity(threadID) != activity {
-				s.failureCount++
-				return ErrWoken
-			}
+// countResult returns err of runChecked, unless that ends a series. stopErr is that of freezeDescendants.
+func (s *sleeperState) countResult(err, stopErr error) error {
+	if errors.Is(err, ErrWoken) {
+		if s.failureCount++; s.failureCount < attemptLimit {
+			return err
 		}
+		err = errors.Join(fmt.Errorf("a program has run in each of %d attempts to freeze the sandbox", attemptLimit), stopErr)
 	}
 	s.failureCount = 0
 	return err
-}
-
-// readActivity returns the state of a thread and its counts of context switches.
-func readActivity(threadID int) string {
-	status := readProcFields(fmt.Sprint(threadID, "/status"))
-	return status["State"] + " " + status["voluntary_ctxt_switches"] + " " + status["nonvoluntary_ctxt_switches"]
 }
 
 // readProcFields returns the "key: value" lines of a file below the host's /proc, or none if its thread has exited.

@@ -84,7 +84,8 @@ type Group struct {
 // AddProcess moves the process pid, which has no child yet, into new cgroups.
 func (g *Group) AddProcess(pid int, limits Limits) error {
 	const attemptCount = 3
-	g.name, g.parents = formatName(ownerID, createdCount.Add(1)), getParents()
+	g.name = formatName(ownerID, createdCount.Add(1))
+	g.parents = slices.DeleteFunc(slices.Clone(getParents()), func(p parent) bool { return len(p.controllers) == 0 })
 	for _, p := range g.parents {
 		err := g.addToHierarchy(p, pid, limits)
 		// Without the lock of ownerID, another process can remove a cgroup that is still empty.

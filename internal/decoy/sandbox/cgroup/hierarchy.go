@@ -29,7 +29,7 @@ type parent struct {
 	controllers []string
 }
 
-// findParents returns the writable cgroups of this process that have any of controllerNames.
+// findParents returns the writable cgroups of this process that have any of controllerNames, or version 2 and so a freezer.
 func findParents() (parents []parent, err error) {
 	self, err := procfs.Self()
 	if err != nil {
@@ -49,7 +49,7 @@ func findParents() (parents []parent, err error) {
 			found.version, found.controllers = 2, strings.Fields(readValue(found.directory, "cgroup.controllers"))
 		}
 		found.controllers = slices.DeleteFunc(found.controllers, func(name string) bool { return !slices.Contains(controllerNames, name) })
-		if len(found.controllers) > 0 {
+		if len(found.controllers) > 0 || found.version == 2 {
 			parents = append(parents, found)
 		}
 	}
@@ -75,7 +75,7 @@ func findDirectory(membership procfs.Cgroup, mounts []*procfs.MountInfo) string 
 
 // enableControllers lets the children of p have limits. It moves no other process than this one.
 func (p parent) enableControllers() error {
-	if p.version == 1 {
+	if p.version == 1 || len(p.controllers) == 0 {
 		return nil
 	}
 	if isRoot := readValue(p.directory, "cgroup.type") == ""; !isRoot {
