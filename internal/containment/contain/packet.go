@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/containment/egress"
+	"decoysplice/internal/decoy/fakeserver"
 	"decoysplice/internal/protocol/event"
 )
 
@@ -16,10 +17,13 @@ const (
 	ipv6HeaderSize = 40
 	// snapshotLength covers the longest IPv4 header and a transport header.
 	snapshotLength = 96
-	tcpFlagsOffset = 13
-	tcpFlagSYN     = 0x02
-	tcpFlagRST     = 0x04
-	tcpFlagACK     = 0x10
+	// querySnapshotLength also covers a DNS query.
+	querySnapshotLength = snapshotLength + fakeserver.QuerySizeLimit
+	udpHeaderSize       = 8
+	tcpFlagsOffset      = 13
+	tcpFlagSYN          = 0x02
+	tcpFlagRST          = 0x04
+	tcpFlagACK          = 0x10
 )
 
 var transportNames = map[byte]string{
@@ -32,20 +36,25 @@ type packetSummary struct {
 	transport   byte
 	port        uint16 // 0 if the packet has none
 	tcpFlags    byte
+	// client and data are set for a UDP datagram. data aliases the packet.
+	client netip.AddrPort
+	data   []byte
 }
 
 // summarizePacket parses a prefix of an untrusted IP packet.
 func summarizePacket(packet []byte) (summary packetSummary, ok bool) {
 	var payload []byte
+	var source netip.Addr
 	switch {
 	case len(packet) >= ipv4HeaderSize && packet[0]>>4 == 4:
 		summary = packetSummary{destination: netip.AddrFrom4([4]byte(packet[16:])), transport: packet[9]}
+		source = netip.AddrFrom4([4]byte(packet[12:]))
 		if fragmentOffset := binary.BigEndian.Uint16(packet[6:]) & 0x1fff; fragmentOffset == 0 {
 			payload = packet[min(4*int(packet[0]&0x0f), len(packet)):]
 		}
 	case len(packet) >= ipv6HeaderSize && packet[0]>>4 == 6:
 		summary = packetSummary{destination: netip.AddrFrom16([16]byte(packet[24:])), transport: packet[6]}
-		payload = packet[ipv6HeaderSize:]
+		source, payload = netip.AddrFrom16([16]byte(packet[8:])), packet[ipv6HeaderSize:]
 	default:
 		return summary, false
 	}
@@ -54,6 +63,9 @@ func summarizePacket(packet []byte) (summary packetSummary, ok bool) {
 	}
 	if summary.transport == unix.IPPROTO_TCP && len(payload) > tcpFlagsOffset {
 		summary.tcpFlags = payload[tcpFlagsOffset]
+	}
+	if summary.transport == unix.IPPROTO_UDP && len(payload) >= udpHeaderSize {
+		summary.client, summary.data = netip.AddrPortFrom(source, binary.BigEndian.Uint16(payload)), payload[udpHeaderSize:]
 	}
 	return summary, true
 }

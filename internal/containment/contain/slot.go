@@ -18,6 +18,7 @@ import (
 	"decoysplice/internal/containment/egress"
 	"decoysplice/internal/containment/sinkhole"
 	"decoysplice/internal/dataplane/namespace"
+	"decoysplice/internal/decoy/fakeserver"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 )
@@ -36,30 +37,37 @@ const (
 )
 
 // observerFilter keeps the bulk of a slot's traffic in the kernel: it drops the
-// outgoing copy of each loopback packet, packets to loopback addresses, and TCP
-// segments that have ACK set.
+// outgoing copy of each loopback packet, TCP segments that have ACK set, and packets
+// to loopback addresses other than DNS queries. It passes those queries whole.
 var observerFilter = []bpf.Instruction{
 	bpf.LoadExtension{Num: bpf.ExtType},
 	bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: unix.PACKET_OUTGOING, SkipTrue: 2},
 	bpf.LoadExtension{Num: bpf.ExtInterfaceIndex},
-	bpf.JumpIf{Cond: bpf.JumpEqual, Val: loopbackIndex, SkipTrue: 15},
+	bpf.JumpIf{Cond: bpf.JumpEqual, Val: loopbackIndex, SkipTrue: 21},
+	// X becomes the header length, and A the transport.
 	bpf.LoadExtension{Num: bpf.ExtProto},
-	bpf.JumpIf{Cond: bpf.JumpEqual, Val: unix.ETH_P_IPV6, SkipTrue: 5},
-	// IPv4: X is the header length and A is the transport.
-	bpf.LoadAbsolute{Off: 16, Size: 1},
-	bpf.JumpIf{Cond: bpf.JumpEqual, Val: 127, SkipTrue: 11},
+	bpf.JumpIf{Cond: bpf.JumpEqual, Val: unix.ETH_P_IPV6, SkipTrue: 3},
 	bpf.LoadMemShift{Off: 0},
 	bpf.LoadAbsolute{Off: 9, Size: 1},
-	bpf.Jump{Skip: 4},
-	// IPv6: the same.
-	bpf.LoadAbsolute{Off: 24, Size: 4},
-	bpf.JumpIf{Cond: bpf.JumpEqual, Val: 0, SkipTrue: 6},
+	bpf.Jump{Skip: 2},
 	bpf.LoadConstant{Dst: bpf.RegX, Val: ipv6HeaderSize},
 	bpf.LoadAbsolute{Off: 6, Size: 1},
 
+	bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: unix.IPPROTO_UDP, SkipTrue: 3},
+	bpf.LoadIndirect{Off: 2, Size: 2},
+	bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: fakeserver.DNSPort, SkipTrue: 4},
+	bpf.RetConstant{Val: querySnapshotLength},
 	bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: unix.IPPROTO_TCP, SkipTrue: 2},
 	bpf.LoadIndirect{Off: tcpFlagsOffset, Size: 1},
-	bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: tcpFlagACK, SkipTrue: 1},
+	bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: tcpFlagACK, SkipTrue: 7},
+	// The start of the destination address.
+	bpf.LoadExtension{Num: bpf.ExtProto},
+	bpf.JumpIf{Cond: bpf.JumpEqual, Val: unix.ETH_P_IPV6, SkipTrue: 2},
+	bpf.LoadAbsolute{Off: 16, Size: 1},
+	bpf.JumpIf{Cond: bpf.JumpEqual, Val: 127, SkipTrue: 3, SkipFalse: 2},
+	bpf.LoadAbsolute{Off: 24, Size: 4},
+	bpf.JumpIf{Cond: bpf.JumpEqual, Val: 0, SkipTrue: 1},
+
 	bpf.RetConstant{Val: snapshotLength},
 	bpf.RetConstant{Val: 0},
 }
@@ -155,7 +163,7 @@ func OpenPacketSocket() (*socket.Conn, error) {
 }
 
 func (s *Slot) observePackets() {
-	packet := make([]byte, snapshotLength)
+	packet := make([]byte, querySnapshotLength)
 	for packetCount := 1; ; packetCount++ {
 		length, address, err := s.observer.Recvfrom(context.Background(), packet, 0)
 		if err != nil {
@@ -166,16 +174,17 @@ func (s *Slot) observePackets() {
 		}
 		device, ok := address.(*unix.SockaddrLinklayer)
 		isLoopback := ok && device.Ifindex == loopbackIndex
-		if summary, ok := summarizePacket(packet[:length]); ok && s.isBlocked(summary, isLoopback) {
-			s.reportAttempt(summary.buildEvent(), s.events.Report)
+		if summary, ok := summarizePacket(packet[:length]); ok && summary.isAttempt() {
+			s.handleAttempt(summary, isLoopback)
 		}
 	}
 }
 
-// isBlocked excludes what the sinkhole reports. It receives nothing that is sent through eth0.
-func (s *Slot) isBlocked(summary packetSummary, isLoopback bool) bool {
-	endpoint := sinkhole.Endpoint{Transport: summary.transport, Address: netip.AddrPortFrom(summary.destination, summary.port)}
-	return summary.isAttempt() && s.isRemote(summary.destination) && (!isLoopback || !s.expected.hasEndpoint(endpoint))
+// handleAttempt reports what the sinkhole does not. That receives nothing that is sent through eth0.
+func (s *Slot) handleAttempt(summary packetSummary, isLoopback bool) {
+	if isAnswered := isLoopback && (s.isExpected(summary) || s.answerQuery(summary)); !isAnswered && s.isRemote(summary.destination) {
+		s.reportAttempt(summary.buildEvent(), s.events.Report)
+	}
 }
 
 // isRemote is false for all addresses before Bind.

@@ -38,7 +38,8 @@ type Endpoint struct {
 }
 
 type expectedClients struct {
-	listenerTokens, connectionTokens semaphore
+	listenerTokens semaphore
+	connections    *connectionSet
 
 	mutex     sync.Mutex
 	listeners map[Endpoint]*temporaryListener
@@ -96,7 +97,7 @@ func (s *Server) startListener(file *os.File, endpoint Endpoint) error {
 			return err
 		}
 		socket, err := openConnectedSocket(endpoint)
-		listener.socket, serve = socket, func() { s.answerExpected(listener, socket) }
+		listener.socket, serve = socket, func() { s.answerExpected(file, listener, socket) }
 		return err
 	})
 	if err != nil {
@@ -130,16 +131,23 @@ func (l *temporaryListener) extendDeadline() {
 	_ = l.socket.SetDeadline(l.deadline) // It fails only when the server closes.
 }
 
+func (e *expectedClients) extendDeadline(listener *temporaryListener) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	listener.extendDeadline()
+}
+
 // isEndedBy reports whether err is not a timeout that a new client has outdated.
 func (l *temporaryListener) isEndedBy(err error) bool {
 	return !errors.Is(err, os.ErrDeadlineExceeded) || !time.Now().Before(l.deadline)
 }
 
+// acceptExpected reports each connection that the kernel has completed, also one that it cannot serve in time.
 func (s *Server) acceptExpected(listener *temporaryListener, socket *net.TCPListener) {
-	tokens := s.expected.connectionTokens
-	for isRemoved := false; !isRemoved && tokens.acquireToken(s.ctx); {
+	e, destination := &s.expected, listener.endpoint.Address
+	for isRemoved := false; !isRemoved; {
 		conn, err := socket.AcceptTCP()
-		isRemoved = s.expected.removeListenerIf(listener, func() bool {
+		isRemoved = e.removeListenerIf(listener, func() bool {
 			if err != nil {
 				return listener.isEndedBy(err)
 			}
@@ -147,30 +155,16 @@ func (s *Server) acceptExpected(listener *temporaryListener, socket *net.TCPList
 			return listener.pendingCount <= 0
 		})
 		if err != nil {
-			tokens.releaseToken()
+			continue
+		}
+		ctx, cancel := context.WithTimeout(s.ctx, ClientTimeout)
+		if e.connections.acquireToken(ctx) {
+			s.startConnection(conn, destination, e.connections)
 		} else {
-			s.startConnection(conn, listener.endpoint.Address, tokens)
+			s.reportRequest(conn.RemoteAddr().(*net.TCPAddr).AddrPort(), fakeserver.TCP, destination.String(), "")
+			conn.Close()
 		}
-	}
-}
-
-func (s *Server) answerExpected(listener *temporaryListener, socket *net.UDPConn) {
-	packet := make([]byte, fakeserver.QuerySizeLimit)
-	for {
-		length, client, err := socket.ReadFromUDPAddrPort(packet)
-		if errors.Is(err, unix.ECONNREFUSED) { // A client has left before its reply.
-			continue
-		} else if err != nil {
-			if s.expected.removeListenerIf(listener, func() bool { return listener.isEndedBy(err) }) {
-				return
-			}
-			continue
-		}
-		s.expected.mutex.Lock()
-		listener.extendDeadline()
-		s.expected.mutex.Unlock()
-		if reply := s.answerDatagram(packet[:length], client); reply != nil {
-			_, _ = socket.WriteToUDPAddrPort(reply, client) // the client retries
-		}
+		cancel()
+		e.extendDeadline(listener) // After its deadline, a listener does not return even a queued connection.
 	}
 }

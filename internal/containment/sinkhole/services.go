@@ -65,17 +65,17 @@ func (s *Server) startService(service Service) error {
 
 func (s *Server) acceptConnections(listener *net.TCPListener) {
 	// Further connections wait in the kernel's backlog.
-	for tokens := make(semaphore, s.options.ConnectionLimit); tokens.acquireToken(s.ctx); {
+	for connections := newConnectionSet(s.options.ConnectionLimit); connections.tokens.acquireToken(s.ctx); {
 		conn, err := listener.AcceptTCP()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err != nil {
-			tokens.releaseToken()
+			connections.tokens.releaseToken()
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		s.startConnection(conn, getOriginalDestination(conn), tokens)
+		s.startConnection(conn, getOriginalDestination(conn), connections)
 	}
 }
 

@@ -61,7 +61,7 @@ type Server struct {
 func NewServer(options Options) *Server {
 	s := &Server{options: options, serve: fakeserver.Connection.Serve}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.expected.listenerTokens, s.expected.connectionTokens = make(semaphore, options.ConnectionLimit), make(semaphore, options.ConnectionLimit)
+	s.expected.listenerTokens, s.expected.connections = make(semaphore, options.ConnectionLimit), newConnectionSet(options.ConnectionLimit)
 	return s
 }
 
@@ -102,16 +102,16 @@ func (s *Server) startWorker(socket io.Closer, work func()) {
 	})
 }
 
-// startConnection serves conn, and then releases one of tokens.
-func (s *Server) startConnection(conn *net.TCPConn, destination netip.AddrPort, tokens semaphore) {
+// startConnection serves conn with a token of connections, and then releases that.
+func (s *Server) startConnection(conn *net.TCPConn, destination netip.AddrPort, connections *connectionSet) {
+	tracked := connections.addConnection(conn)
 	s.startWorker(conn, func() {
-		defer tokens.releaseToken()
-		if conn.SetDeadline(time.Now().Add(cmp.Or(s.options.ConnectionTimeout, defaultConnectionTimeout))) != nil {
-			return
-		}
+		defer connections.removeConnection(tracked)
+		// This fails only on a closed connection, which Serve still reports.
+		_ = conn.SetDeadline(time.Now().Add(cmp.Or(s.options.ConnectionTimeout, defaultConnectionTimeout)))
 		source := conn.RemoteAddr().(*net.TCPAddr).AddrPort()
 		_ = s.serve(fakeserver.Connection{ // It fails only with IsReproducible.
-			Input: conn, Output: conn, Destination: destination, Directory: s.options.Directory,
+			Input: tracked, Output: tracked, Destination: destination, Directory: s.options.Directory,
 			Report: func(protocolName, detail string) { s.reportRequest(source, protocolName, destination.String(), detail) },
 		})
 		// Closing with unread input would reset the connection, and the client could lose the reply.
@@ -131,10 +131,19 @@ func (s *Server) answerDatagram(packet []byte, source netip.AddrPort) []byte {
 	return reply
 }
 
-func (s *Server) reportRequest(source netip.AddrPort, protocolName, destination, detail string) {
+func (s *Server) reportAttempt(source netip.AddrPort, protocolName, destination, detail string) {
 	s.options.Report(source.Addr().Unmap(), event.Egress{Action: egress.Sinkholed, Protocol: protocolName, Destination: destination, Detail: detail})
+}
+
+// reportRequest returns when the request may be answered.
+func (s *Server) reportRequest(source netip.AddrPort, protocolName, destination, detail string) {
+	s.reportAttempt(source, protocolName, destination, detail)
+	_ = s.getRequestLimiter(protocolName).Wait(s.ctx) // It fails only when the server closes.
+}
+
+func (s *Server) getRequestLimiter(protocolName string) *rate.Limiter {
 	requests, _ := s.requests.LoadOrStore(protocolName, rate.NewLimiter(cmp.Or(s.options.RequestsPerSecond, rate.Inf), requestBurst))
-	_ = requests.(*rate.Limiter).Wait(s.ctx) // It fails only when the server closes.
+	return requests.(*rate.Limiter)
 }
 
 // listenTCP avoids a multipath listener, which takes twice the kernel sockets.

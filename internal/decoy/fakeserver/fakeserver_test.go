@@ -44,7 +44,11 @@ var streamCases = []struct {
 		80, "PUT http://example.test/up HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\nab",
 		"100 Continue\r\n\r\nHTTP/1.1 200 OK", []string{"http PUT http://example.test/up"},
 	},
-	{80, "GET /" + strings.Repeat("a", headerSizeLimit) + " HTTP/1.1\r\n\r\n", "400 Bad Request", []string{"http malformed request"}},
+	{80, "GET /" + strings.Repeat("a", headerSizeLimit) + " HTTP/1.1\r\n\r\n", "400 Bad Request", []string{"http GET http://192.0.2.8:80/" + strings.Repeat("a", headerSizeLimit-len("GET /"))}},
+	{80, "GET /100%/a b HTTP/1.1\r\nhost: example.test\r\n\r\n", "400 Bad Request", []string{"http GET http://example.test/100%/a b"}},
+	{80, "GET /a HTTP/1.1\nno colon\nHost: example.test\n\n", "400 Bad Request", []string{"http GET http://example.test/a"}},
+	{80, "GET /unfinished HTTP/1.0\r\n", "400 Bad Request", []string{"http GET http://192.0.2.8:80/unfinished"}},
+	{80, "GET /old\r\nHost: ignored.test\r\n", "400 Bad Request", []string{"http GET http://192.0.2.8:80/old"}},
 	{443, "sample", "400 Bad Request", []string{"tcp"}},
 	{6667, "NICK sample\r\n", "", []string{"tcp"}},
 	{4444, "", "", []string{"tcp"}},
@@ -186,4 +190,18 @@ func TestTLSReportsServerNameAndRequest(t *testing.T) {
 			t.Error("a reproducible connection answered a handshake")
 		}
 	})
+}
+
+func TestTLSReportsTheRequestOfAClientWithOnlyRSASuites(t *testing.T) {
+	for _, suite := range []uint16{tls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256, tls.TLS_RSA_WITH_AES_128_CBC_SHA, tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256} {
+		synctest.Test(t, func(t *testing.T) {
+			client, reports, _ := startConnection(t, Connection{Destination: newDestination(443)})
+			conn := tls.Client(client, &tls.Config{ServerName: "files.example.test", InsecureSkipVerify: true, MaxVersion: tls.VersionTLS12, CipherSuites: []uint16{suite}})
+			_, err := io.WriteString(conn, "GET /a HTTP/1.1\r\nHost: files.example.test\r\n\r\n")
+			testenv.RequireNoError(t, err)
+			_, err = io.ReadAll(conn)
+			testenv.RequireNoError(t, err)
+			expectReports(t, reports, "tls files.example.test", "http GET https://files.example.test/a")
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package fakeserver
 
 import (
+	"bufio"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -37,7 +38,7 @@ func TestRequestsGetOnlyTheOperatorsFiles(t *testing.T) {
 	} {
 		var output strings.Builder
 		input := strings.NewReader(current.request + " HTTP/1.1\r\nHost: " + current.host + "\r\n\r\n")
-		Connection{Output: &output, Directory: filepath.Join(directory, "files"), Report: func(string, string) {}}.serveHTTP(input, "http")
+		Connection{Output: &output, Directory: filepath.Join(directory, "files"), Report: func(string, string) {}}.serveHTTP(bufio.NewReader(input), "http")
 		if !strings.HasSuffix(output.String(), "\r\n\r\n"+current.expected) {
 			t.Errorf("%s on %s got %q, expected the body %q", current.request, current.host, &output, current.expected)
 		}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"path"
+	"regexp"
 	"strings"
 	"time"
 )
@@ -20,6 +21,11 @@ const (
 
 // contentTypes is fixed, so that the answer does not depend on the host's /etc/mime.types.
 var contentTypes = map[string]string{".html": "text/html", ".txt": "text/plain", ".json": "application/json"}
+
+var (
+	requestLineSuffix = regexp.MustCompile(`( HTTP/\S*)?\r?$`)
+	hostField         = regexp.MustCompile(`(?im)^host:[ \t]*(\S+)`)
+)
 
 // startsRequest reports whether input starts with a method and the start of a target. It waits only while that is undecided.
 func startsRequest(input *bufio.Reader) bool {
@@ -54,21 +60,46 @@ func (c Connection) writeHeader(status, contentType string, contentSize int64) {
 	fmt.Fprintf(c.Output, headerFormat, status, server, time.Now().UTC().Format(http.TimeFormat), contentType, contentSize)
 }
 
+// readHeader returns the lines of a request up to the empty one, the end of input or headerSizeLimit.
+// A request without a version has only one line.
+func readHeader(input *bufio.Reader) (header []byte) {
+	for len(header) < headerSizeLimit {
+		character, err := input.ReadByte()
+		if err != nil {
+			break
+		}
+		header = append(header, character)
+		if character == '\n' && (bytes.HasSuffix(header, []byte("\n\r\n")) || bytes.HasSuffix(header, []byte("\n\n")) || !bytes.Contains(header, []byte(" HTTP/"))) {
+			break
+		}
+	}
+	return header
+}
+
+// describeRequest returns the method and URL in header, which need not be valid.
+func (c Connection) describeRequest(header []byte, scheme string) string {
+	line, fields, _ := strings.Cut(string(header), "\n")
+	method, url, _ := strings.Cut(requestLineSuffix.ReplaceAllString(line, ""), " ")
+	if host := c.Destination.String(); strings.HasPrefix(url, "/") {
+		if match := hostField.FindStringSubmatch(fields); match != nil {
+			host = match[1]
+		}
+		url = scheme + "://" + host + url
+	}
+	return method + " " + url
+}
+
 // serveHTTP answers one request. A failed write needs no handling, because the
 // connection closes next.
-func (c Connection) serveHTTP(input io.Reader, scheme string) {
-	limited := &io.LimitedReader{R: input, N: headerSizeLimit}
+func (c Connection) serveHTTP(input *bufio.Reader, scheme string) {
+	header := readHeader(input)
+	c.Report(HTTP, c.describeRequest(header, scheme))
+	limited := &io.LimitedReader{R: io.MultiReader(bytes.NewReader(header), input), N: int64(len(header))}
 	request, err := http.ReadRequest(bufio.NewReader(limited))
 	if err != nil {
-		c.Report(HTTP, "malformed request")
 		c.writeHeader("400 Bad Request", "text/html", 0)
 		return
 	}
-	url := request.RequestURI
-	if strings.HasPrefix(url, "/") {
-		url = scheme + "://" + cmp.Or(request.Host, c.Destination.String()) + url
-	}
-	c.Report(HTTP, request.Method+" "+url)
 	if strings.EqualFold(request.Header.Get("Expect"), "100-continue") {
 		fmt.Fprint(c.Output, "HTTP/1.1 100 Continue\r\n\r\n")
 	}

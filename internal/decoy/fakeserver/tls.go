@@ -3,14 +3,17 @@ package fakeserver
 import (
 	"bufio"
 	"cmp"
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"io"
 	"net"
+	"sync"
 	"time"
 )
 
@@ -38,13 +41,20 @@ func (streamConn) SetWriteDeadline(time.Time) error  { return nil }
 // serveTLS reports the server name. Only a client that accepts a self-signed certificate goes on to its request.
 func (c Connection) serveTLS(input io.Reader) {
 	conn := tls.Server(streamConn{input: input, output: c.Output}, &tls.Config{
-		MinVersion: tls.VersionTLS10, SessionTicketsDisabled: true,
+		MinVersion: tls.VersionTLS10, SessionTicketsDisabled: true, CipherSuites: listCipherSuites(),
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			c.Report(TLS, hello.ServerName)
 			return nil, nil
 		},
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-			return createCertificate(cmp.Or(hello.ServerName, c.Destination.Addr().String()))
+			name := cmp.Or(hello.ServerName, c.Destination.Addr().String())
+			anyName := *hello
+			anyName.ServerName = "" // A certificate has only a common name, which SupportsCertificate ignores.
+			certificate, err := createCertificate(name, generateECDSAKey)
+			if err != nil || anyName.SupportsCertificate(certificate) == nil {
+				return certificate, err
+			}
+			return createCertificate(name, getRSAKey)
 		},
 	})
 	if conn.Handshake() != nil {
@@ -59,8 +69,23 @@ func (c Connection) serveTLS(input io.Reader) {
 	_ = conn.CloseWrite() // The connection closes next.
 }
 
-func createCertificate(name string) (*tls.Certificate, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+// listCipherSuites includes the obsolete ones, which are all that the downloaders of some bots have.
+func listCipherSuites() (ids []uint16) {
+	for _, suite := range append(tls.CipherSuites(), tls.InsecureCipherSuites()...) {
+		ids = append(ids, suite.ID)
+	}
+	return ids
+}
+
+func generateECDSAKey() (crypto.Signer, error) {
+	return ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+}
+
+// getRSAKey returns one key for all connections, because its generation takes too long for each.
+var getRSAKey = sync.OnceValues(func() (crypto.Signer, error) { return rsa.GenerateKey(rand.Reader, 2048) })
+
+func createCertificate(name string, getKey func() (crypto.Signer, error)) (*tls.Certificate, error) {
+	key, err := getKey()
 	if err != nil {
 		return nil, err
 	}
