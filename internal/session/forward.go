@@ -29,6 +29,20 @@ func (rp *replayer) isEmulatedForward(l *leg, input protocol.Message) bool {
 	return rp.tier != protocol.Full && (l.startsForward(input) || slices.ContainsFunc(l.replay.channels, isOwnForward))
 }
 
+// isForwardAnswered reports whether the primary has taken input, the entry of a forwarded connection at the offset of l.
+// Data needs no reply. But an open, or data that the primary may have refused, is not answered by another channel's output.
+func (rp *replayer) isForwardAnswered(l *leg, input protocol.Message) (isAnswered bool) {
+	isRefused := slices.ContainsFunc(rp.exchanges, func(x *exchange) bool { return x.channel == input.Channel && x.unsupported })
+	if !isRefused && !l.startsForward(input) {
+		return l.replay.offset < rp.repliedOffset
+	}
+	rp.scanTranscript(l.replay.offset, rp.repliedOffset, func(_ int64, direction protocol.Direction, output protocol.Message) bool {
+		isAnswered = direction == protocol.Output && output.Channel == input.Channel
+		return !isAnswered
+	})
+	return isAnswered
+}
+
 func (l *leg) startsForward(input protocol.Message) bool {
 	return input.Kind != protocol.KindNone && input.Kind == l.semantics.GetChannelKinds().Forward
 }

@@ -46,3 +46,32 @@ func TestReplayOfAForwardWaitsForEachReplyAndIsRepeated(t *testing.T) {
 	h.expectEffects("commit decoy1 handoff", "send 1 trigger")
 	h.expectSentFlags(0)
 }
+
+func TestRefusedForwardIsNotRepeatedAfterAnotherChannelsOutput(t *testing.T) {
+	for _, isConfirmed := range []bool{false, true} {
+		h := newHarness(t, Options{})
+		h.startForward()
+		if isConfirmed {
+			h.confirmForward(0)
+			h.advanceClock(testLatency)
+			h.sendOnChannel(1, "handshake", protocol.Continue|protocol.Stream|protocol.Opaque)
+			h.advanceClock(0)
+		}
+		h.printOnChannel(0, 0, "greeting", 0)
+		h.advanceClock(testLatency)
+		h.printOnChannel(0, 1, "", protocol.Unsupported)
+		h.advanceClock(0)
+		h.effects = nil
+
+		h.openLeg(1)
+		h.expectEffects("send 1 open", "send 1 connect")
+		if !isConfirmed {
+			h.expectSentFlags(0)
+			continue
+		}
+		h.expectSentFlags(protocol.Repeated)
+		h.confirmForward(1)
+		h.expectEffects("send 1 handshake")
+		h.expectSentFlags(protocol.Continue | protocol.Stream | protocol.Opaque)
+	}
+}

@@ -181,7 +181,8 @@ func (rp *replayer) replayEntry(l *leg, entry transcript.Entry) bool {
 	if message.Has(protocol.Continue) && len(message.Data) == 0 && !l.ended && c.isAwaitingControlOutput() {
 		return false
 	}
-	isForwarded, isReplied := rp.isEmulatedForward(l, message), l.replay.offset < rp.repliedOffset
+	isForwarded := rp.isEmulatedForward(l, message)
+	isReplied := isForwarded && rp.isForwardAnswered(l, message)
 	if isForwarded && !isReplied && l.lease == leaseSpeculative {
 		return false
 	}
@@ -205,7 +206,7 @@ func (rp *replayer) replayEntry(l *leg, entry transcript.Entry) bool {
 	if l.tier == protocol.Full {
 		message.Flags |= rp.getReplayFlags(l, message)
 	}
-	if isForwarded && isReplied {
+	if isReplied {
 		message.Flags |= protocol.Repeated
 	}
 	l.replay.transfer.isActive, l.replay.inputTime, l.replay.primaryLatency = isFileAccess(message), entry.Time, 0

@@ -29,7 +29,7 @@ const nullQuery = "SELECT 1 AS id, 'a' AS x, NULL AS y UNION ALL SELECT 2, NULL,
 func TestEvidence(t *testing.T) {
 	t.Parallel()
 	a := &analysis{cluster: startCluster(t, lab.Options{
-		CaptureCount: 3, ReturnTTL: time.Hour, CheapCounts: map[string]int{"ssh": 15, "smtp": 5, "postgres": 5, "mysql": 5, "modbus": 4, "s7comm": 3},
+		CaptureCount: 3, ReturnTTL: time.Hour, CheapCounts: map[string]int{"ssh": 16, "smtp": 5, "postgres": 5, "mysql": 5, "modbus": 4, "s7comm": 3},
 	})}
 	t.Run("sessions", func(t *testing.T) {
 		for name, check := range map[string]func(*testing.T){
@@ -39,6 +39,7 @@ func TestEvidence(t *testing.T) {
 			"egress of overlapping connections": a.checkEgressOfOverlappingConnections,
 			"egress before a silence":           a.checkEgressBeforeSilence,
 			"mail attachment":                   a.checkMailAttachment,
+			"egress of an escalating forward":   a.checkEgressOfEscalatingForward,
 			"forwarded data":                    a.checkForwardedData,
 		} {
 			t.Run(name, func(t *testing.T) {
@@ -118,6 +119,13 @@ func (a *analysis) checkEgressEvents(t *testing.T) {
 	expectCount(t, g.readTranscript(id), "GET http://h", 40)
 	expectCount(t, g.readTranscript(id), ": curl -s http://h", 40)
 	expectCount(t, string(g.RunCLI(t, "egress")), "GET http://files.example.test/range", urlCount)
+}
+
+func (a *analysis) checkEgressOfEscalatingForward(t *testing.T) {
+	g := a.takeTarget(t, "ssh")
+	g.run(g.newSSHCommand("ssh", "-W", "mailhost:25", "target"), strings.NewReader("QUIT\r\n"))
+	testenv.WaitUntil(t, "the query is logged", func() bool { return bytes.Contains(g.RunCLI(t, "egress", "--replays"), []byte("A mailhost")) })
+	expectCount(t, string(g.RunCLI(t, "egress")), "A mailhost", 1)
 }
 
 func (a *analysis) checkEgressBeforeSilence(t *testing.T) {
