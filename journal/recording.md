@@ -43,6 +43,6 @@ Views show a machine's reports only once it has been promoted, so they omit a ha
 
 Before the handoff, the bundled emulator reports the files that each command has written, without programs. It includes 256 KiB of content a reply and 16 MiB a session. After 8 versions of a file, it reports one only when a later reply has not written it.
 
-A slot reads a file within a second after it is closed, before it runs, and when the visit ends.
+A slot reads a file within a second after it is closed, before it runs, [before a program that names it](bugs/triage-1.md), and when the visit or its host ends.
 
 A source that is past a quarter of its host's 256 MiB leaves 128 MiB to others. The agent accepts only events about that host's own sessions.

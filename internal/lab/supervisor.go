@@ -230,10 +230,11 @@ func (s *supervisor) getProcess(name string) *process {
 	return s.processes[name]
 }
 
-// stopNodes stops the capture nodes last, so that the others can finish their
-// records.
+// stopNodes stops the agents after their hosts, and the capture nodes last, so that the
+// others can finish their records.
 func (s *supervisor) stopNodes() {
 	s.terminateNodes(func(node Node) bool { return node.Role == string(pki.RoleProxy) })
+	s.terminateNodes(func(node Node) bool { return node.Role == RoleDecoy })
 	s.terminateNodes(func(node Node) bool { return node.Role != string(pki.RoleCapture) })
 	s.terminateNodes(func(Node) bool { return true })
 }

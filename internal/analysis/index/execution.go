@@ -23,15 +23,13 @@ const (
 	maxRunDelay = 24 * time.Hour
 )
 
-var interpreterName = regexp.MustCompile(`^(?:(?:ba|da|a|k|z)?sh|busybox|python|perl|php|ruby|node|lua|java)[\d.]*$`)
-
 // inlineProgramOption matches an interpreter's name and an option that supplies the program, so that later arguments are data.
 var inlineProgramOption = regexp.MustCompile(`^((perl|ruby|node|lua)[\d.]* -[0-9alnpw]*e|perl[\d.]* -[0-9alnpw]*E|python[\d.]* -[BEISsu]*[cm]|php[\d.]* -r)`)
 
 // listRunPaths returns the path of program, and that of the script which it interprets.
 func listRunPaths(program event.Program) []string {
 	paths := []string{program.Path}
-	if !interpreterName.MatchString(path.Base(program.Path)) {
+	if !program.IsInterpreter() {
 		return paths
 	}
 	for _, argument := range program.Arguments[min(1, len(program.Arguments)):] {

@@ -20,7 +20,7 @@ const (
 // activityQueue holds the frames that wait for the agent. It is safe for concurrent use.
 type activityQueue struct {
 	frames chan link.Frame
-	// stopped is closed when the host stops serving.
+	// stopped is closed when the host has stopped.
 	stopped <-chan struct{}
 	// isStalled is set from a timeout until the agent reads again.
 	isStalled atomic.Bool
@@ -53,7 +53,7 @@ func (q *activityQueue) forwardFrames(ctx context.Context, reports *reportQueue)
 
 func (h *Host) newDestination(decoyName string) audit.Destination {
 	return audit.Destination{
-		Decoy: decoyName,
+		Decoy: decoyName, Group: &h.recorders,
 		Report: func(activity event.Activity) bool {
 			encoded, err := record.EncodeEvent(activity)
 			return err == nil && len(encoded) <= link.MaxActivitySize && h.activities.addFrame(link.FrameActivity, encoded)

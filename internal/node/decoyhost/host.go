@@ -39,6 +39,7 @@ type Host struct {
 	watchdog     watchdog
 	activities   *activityQueue
 	reports      *reportQueue
+	recorders    audit.Group
 	generations  generationQueue
 	restores     restoreQueue
 	incarnations incarnationList
@@ -157,16 +158,31 @@ func numberDecoys(deployment *config.Deployment) map[string]standin.Decoy {
 	return positions
 }
 
-// Serve answers the agent until ctx ends, and returns when all slots have been
-// saved or destroyed.
-func (h *Host) Serve(ctx context.Context, listener net.Listener) {
-	var workers sync.WaitGroup
+// Serve answers the agent until stopped ends, and returns when all slots have been
+// saved or destroyed, and their reports delivered or saved.
+func (h *Host) Serve(stopped context.Context, listener net.Listener) {
+	if h.store != nil {
+		h.loadReports()
+	}
+	defer h.saveReports()
+	// The forwarders outlast the slots.
+	var forwarders, workers sync.WaitGroup
+	forwarding, stopForwarding := context.WithCancel(context.WithoutCancel(stopped))
+	defer forwarders.Wait()
+	defer stopForwarding()
 	defer workers.Wait()
-	h.activities.stopped = ctx.Done()
+	h.activities.stopped = forwarding.Done()
+	forwarders.Go(func() { forwardQueue(forwarding, h.events, h.reports, encodeEvent) })
+	forwarders.Go(func() { h.activities.forwardFrames(forwarding, h.reports) })
+	ctx, stopServing := context.WithCancel(forwarding)
+	workers.Go(func() {
+		defer stopServing()
+		<-stopped.Done()
+		h.reports.removeBound()
+		h.deliverReports()
+	})
 	h.retainSavedSlots(&workers)
 	workers.Go(func() { h.watchdog.checkSessions(ctx) })
-	workers.Go(func() { forwardQueue(ctx, h.events, h.reports, encodeEvent) })
-	workers.Go(func() { h.activities.forwardFrames(ctx, h.reports) })
 	link.Serve(ctx, listener, func(ctx context.Context, control *link.Control) link.Handler {
 		handler := &agentHandler{ctx: ctx, host: h, control: control, workers: &workers}
 		h.incarnations.addIncarnation(ctx, control)

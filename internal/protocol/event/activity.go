@@ -1,6 +1,8 @@
 package event
 
 import (
+	"path"
+	"regexp"
 	"slices"
 	"time"
 )
@@ -44,6 +46,11 @@ type Program struct {
 	IsReplacement bool      `json:"replacement,omitempty"`
 	CommandID     CommandID `json:"command_id,omitzero"`
 }
+
+var interpreterName = regexp.MustCompile(`^(?:(?:ba|da|a|k|z)?sh|busybox|python|perl|php|ruby|node|lua|java)[\d.]*$`)
+
+// IsInterpreter reports whether Path has the name of a program that runs scripts.
+func (p Program) IsInterpreter() bool { return interpreterName.MatchString(path.Base(p.Path)) }
 
 // FileChange is one version of a regular file that was created or changed.
 type FileChange struct {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"regexp"
@@ -30,6 +31,7 @@ const (
 	smallFileSize = 64 << 10
 	// maxScannedPathLength bounds the depth of a scan, whose cost grows with its square.
 	maxScannedPathLength = 512
+	readFlags            = os.O_RDONLY | unix.O_NONBLOCK | unix.O_NOATIME | unix.O_NOCTTY
 )
 
 // ignoredPath matches what logins and the slots' own servers write.
@@ -48,7 +50,10 @@ func (r *Recorder) isServerFile(filePath string, status *unix.Statx_t) bool {
 type fileVersion struct {
 	change     event.FileChange
 	content    []byte
+	id         fileID
 	changeTime unix.StatxTimestamp
+	// isProvisional marks a version that may not have run. It is reported only if the file has lost its content.
+	isProvisional bool
 }
 
 // pathHistory describes the latest recorded version of a path.
@@ -80,9 +85,11 @@ func (r *Recorder) addWrite(file *os.File, status *unix.Statx_t, processID int) 
 		written.File = pending.File
 		r.written[getFileID(status)] = written
 	case status.Size > event.MaxFileSize: // an open file would keep its space after its deletion
-		r.preserveLocked(written)
+		if !r.preserveLocked(written, false) {
+			r.addUnreadVersionLocked(written, status, true)
+		}
 	case len(r.written) == openFileLimit:
-		r.needsScan = true
+		r.addUnreadVersionLocked(written, status, true)
 	default:
 		r.written[getFileID(status)] = written
 		return
@@ -111,38 +118,48 @@ func (c *versionCache) hasVersion(status *unix.Statx_t) bool {
 	return c.changeTimes[getFileID(status)] == status.Ctime
 }
 
-// preserveExecutableLocked reads a new file before it runs, since it may overwrite or delete itself.
-func (r *Recorder) preserveExecutableLocked(executable writtenFile) {
-	status := getStatus(executable.File)
-	changeTime := convertTime(status.Ctime)
-	pending, isPending := r.written[getFileID(status)]
-	if executable.origin.Cause.Input = 0; isPending {
-		executable.origin, executable.urls = pending.origin, pending.urls
-	}
-	isUnread := !changeTime.Before(r.options.BindTime) && r.isNewChange(changeTime) && !r.readVersions.hasVersion(status)
-	if (isPending || isUnread) && !r.preserveLocked(executable) && !isPending {
+// addUnreadVersionLocked remembers a version that only a scan can still find.
+func (r *Recorder) addUnreadVersionLocked(file writtenFile, status *unix.Statx_t, isProvisional bool) {
+	version := describeVersion(file, r.getPath(file.File), status)
+	version.isProvisional, r.needsScan = isProvisional, true
+	switch previous, isKnown := r.unread[version.change.Path]; {
+	case isKnown && !previous.isProvisional:
+		if !isProvisional && previous.changeTime != version.changeTime {
+			r.loss.FileCount++
+		}
+	case !isKnown && len(r.unread) >= fileLimit: // The others already exceed the limit of the recording.
 		r.loss.FileCount++
+	default:
+		r.unread[version.change.Path] = version
 	}
 }
 
-func (r *Recorder) preserveLocked(written writtenFile) (hasCapacity bool) {
-	size := 0
-	for _, version := range r.preserved {
-		size += len(version.content)
+// reportUnreadVersions follows a scan, and reports the name and size of each version that it has not found.
+func (r *Recorder) reportUnreadVersions(unread map[string]fileVersion) {
+	for _, path := range slices.Sorted(maps.Keys(unread)) {
+		version, latest := unread[path], r.history[path]
+		isSuperseded := latest.versionCount >= versionLimit || convertTime(latest.changeTime).After(convertTime(version.changeTime))
+		if latest.changeTime != version.changeTime && (!version.isProvisional || !isSuperseded) {
+			version.change.Omission = "it was gone before it could be read"
+			r.reportVersion(version)
+		}
 	}
-	if hasCapacity = size <= event.MaxFileSize && len(r.preserved) < openFileLimit; hasCapacity {
-		r.preserved = append(r.preserved, r.readVersion(written, r.getPath(written.File)))
-	}
-	return hasCapacity
 }
 
-func (r *Recorder) readVersion(file writtenFile, path string) fileVersion {
-	status := getStatus(file.File)
-	r.readVersions.addVersion(status)
-	version := fileVersion{changeTime: status.Ctime, change: event.FileChange{
+func describeVersion(file writtenFile, path string, status *unix.Statx_t) fileVersion {
+	return fileVersion{id: getFileID(status), changeTime: status.Ctime, change: event.FileChange{
 		Origin: file.origin, Path: path, Size: int64(status.Size), Mode: fmt.Sprintf("%04o", status.Mode&^unix.S_IFMT), IsDeleted: status.Nlink == 0,
-		Omission: r.reserveContent(status), URL: selectURL(file.urls, path),
+		URL: selectURL(file.urls, path),
 	}}
+}
+
+func (r *Recorder) readVersion(file writtenFile, path string, isProvisional bool) fileVersion {
+	status := getStatus(file.File)
+	if !isProvisional && isVersionFinal(status) {
+		r.readVersions.addVersion(status)
+	}
+	version := describeVersion(file, path, status)
+	version.isProvisional, version.change.Omission = isProvisional, r.reserveContent(status)
 	if version.change.Omission == "" {
 		version.content, _ = io.ReadAll(io.NewSectionReader(file, 0, version.change.Size)) // the file may have shrunk
 		version.change.Size = int64(len(version.content))
@@ -203,7 +220,7 @@ func (r *Recorder) scanDirectory(root *os.Root, directoryName, prefix string, is
 		case entry.IsDir() && len(name) <= maxScannedPathLength:
 			r.scanDirectory(root, name, prefix, isFinal)
 		case entry.Type().IsRegular() && !ignoredPath.MatchString(path.Join(prefix, name)):
-			file, err := root.OpenFile(name, os.O_RDONLY|unix.O_NONBLOCK|unix.O_NOATIME|unix.O_NOCTTY, 0)
+			file, err := root.OpenFile(name, readFlags, 0)
 			if err == nil && r.isNewChange(convertTime(getStatus(file).Ctime)) && !r.isWatchedWrite(getStatus(file)) {
 				r.recordFile(writtenFile{File: file, origin: origin}, path.Join(prefix, name), isFinal)
 			}
@@ -224,7 +241,7 @@ func (r *Recorder) recordFile(file writtenFile, path string, isFinal bool) {
 	case r.fileCount >= fileLimit:
 		r.countLostFile()
 	default:
-		r.reportVersion(r.readVersion(file, path))
+		r.reportVersion(r.readVersion(file, path, false))
 	}
 }
 

@@ -72,7 +72,9 @@ func (r *Recorder) addProgram(executable *os.File, threadID int) {
 		program.Arguments, program.IsTruncated = readArguments(directory, call.third)
 	}
 	if !loginPrograms[strings.Join(program.Arguments, " ")] || !r.options.Causes.processes.isInSessionOfSSHD(threadID) {
-		r.queueProgram(program, executable, threadID, started)
+		r.preserveUnreadFile(writtenFile{File: executable, origin: program.Origin}, false)
+		r.preserveInputFiles(program, threadID)
+		r.queueProgram(program, threadID, started)
 	}
 }
 
@@ -89,7 +91,7 @@ func (r *Recorder) registerCall(threadID int, call systemCall) (isNew bool) {
 	return !exists || previous != call
 }
 
-func (r *Recorder) queueProgram(program event.Program, executable *os.File, threadID int, started *cause) {
+func (r *Recorder) queueProgram(program event.Program, threadID int, started *cause) {
 	size := len(program.Path) + len(program.Directory) + pointerSize*len(program.Arguments)
 	for _, argument := range program.Arguments {
 		size += len(argument)
@@ -103,7 +105,6 @@ func (r *Recorder) queueProgram(program event.Program, executable *os.File, thre
 	} else {
 		r.loss.ProgramCount++
 	}
-	r.preserveExecutableLocked(writtenFile{File: executable, origin: program.Origin})
 	r.wakeWorker()
 }
 

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
@@ -59,6 +60,8 @@ type Destination struct {
 	Decoy string
 	// Report may block for a bounded time.
 	Report func(event.Activity) (isAccepted bool)
+	// Group, unless it is nil, has the recorder from Publish until Close.
+	Group *Group
 }
 
 type writtenFile struct {
@@ -88,6 +91,9 @@ type Recorder struct {
 	// replayedTime is the Unix time in nanoseconds of a replacement's latest replayed write.
 	replayedTime atomic.Int64
 	wakeups      chan struct{}
+	// The worker closes each channel of flushRequests when it has reported everything, and workerFinished at its end.
+	flushRequests  chan chan struct{}
+	workerFinished chan struct{}
 	// ctx ends when the sandbox has.
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -107,6 +113,8 @@ type Recorder struct {
 	programs       []event.Program
 	written        map[fileID]writtenFile // nil after Close
 	preserved      []fileVersion
+	preservedSize  int
+	unread         map[string]fileVersion // by path, without content
 	needsScan      bool
 	loss           event.ActivityLoss
 }
@@ -125,6 +133,7 @@ func Start(options Options) (*Recorder, error) {
 	r := &Recorder{
 		options: options, watcher: shared, startTime: GetFileClock(), mounts: map[string]*os.File{}, openUpperLayer: sync.OnceValues(options.OpenUpperLayer),
 		programLimiter: rate.NewLimiter(programRate, programBurst), wakeups: make(chan struct{}, 1),
+		flushRequests: make(chan chan struct{}), workerFinished: make(chan struct{}), unread: map[string]fileVersion{},
 		history: map[string]pathHistory{}, recentCalls: map[int]systemCall{}, recentPrograms: map[int]startedProgram{}, written: map[fileID]writtenFile{},
 	}
 	options.Causes.startLabeling(newProcessTree(options.ProcDirectory, options.PID))
@@ -195,7 +204,15 @@ func (r *Recorder) attributeWrite(file *os.File, processID int) writtenFile {
 
 // Publish reports what has been recorded and all that follows.
 func (r *Recorder) Publish() {
-	r.publishOnce.Do(func() { r.worker.Go(r.reportUntilClosed) })
+	r.publishOnce.Do(func() {
+		group := cmp.Or(r.options.Group, new(Group))
+		group.recorders.Store(r, nil)
+		r.worker.Go(func() {
+			defer close(r.workerFinished)
+			defer group.recorders.Delete(r)
+			r.reportUntilClosed()
+		})
+	})
 }
 
 func (r *Recorder) wakeWorker() {
@@ -222,8 +239,15 @@ func (r *Recorder) reportUntilClosed() {
 		case <-settled:
 			settled = nil
 			r.reportFiles(false)
+		case finished := <-r.flushRequests:
+			r.reportEverything()
+			close(finished)
 		}
 	}
+	r.reportEverything()
+}
+
+func (r *Recorder) reportEverything() {
 	time.Sleep(deliveryDelay)
 	r.reportPrograms()
 	r.reportFiles(true)
@@ -247,11 +271,13 @@ func (r *Recorder) reportPrograms() {
 
 func (r *Recorder) reportFiles(isFinal bool) {
 	r.mutex.Lock()
-	preserved, written, needsScan := r.preserved, r.written, r.needsScan || isFinal
-	r.preserved, r.written, r.needsScan = nil, map[fileID]writtenFile{}, false
+	preserved, written, unread, needsScan := r.preserved, r.written, r.unread, r.needsScan || isFinal
+	r.preserved, r.preservedSize, r.written, r.unread, r.needsScan = nil, 0, map[fileID]writtenFile{}, map[string]fileVersion{}, false
 	r.mutex.Unlock()
 	for _, version := range preserved {
-		r.reportVersion(version)
+		if !r.isRedundant(version, written) {
+			r.reportVersion(version)
+		}
 	}
 	for _, file := range written {
 		r.recordFile(file, r.getPath(file.File), isFinal)
@@ -264,6 +290,7 @@ func (r *Recorder) reportFiles(isFinal bool) {
 		r.scanMounts(isFinal)
 	}
 	r.watchTime = time.Time{}
+	r.reportUnreadVersions(unread)
 	r.reportLoss()
 }
 

@@ -1,0 +1,131 @@
+package audit
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/protocol/event"
+)
+
+// A program can overwrite its own file or its script, and so can the next command. The
+// recorder therefore reads a new file while the thread that names it waits in execve.
+
+const (
+	// inputFileLimit bounds the arguments of a program that are looked up as files.
+	inputFileLimit = 16
+	pathFlags      = unix.O_PATH | unix.O_CLOEXEC
+)
+
+// openRegularFile takes the result of opening a path with pathFlags, which has no effect on a device or
+// a pipe. It returns nil for anything but a regular file on a mount that the recorder watches.
+func (r *Recorder) openRegularFile(descriptor int, err error) (file *os.File) {
+	if err != nil {
+		return nil
+	}
+	reference := os.NewFile(uintptr(descriptor), "reference")
+	defer reference.Close()
+	status := getStatus(reference)
+	if _, isWatched := r.mountPoints.Load(status.Mnt_id); isWatched && status.Mode&unix.S_IFMT == unix.S_IFREG {
+		file, _ = os.OpenFile(fmt.Sprint("/proc/self/fd/", descriptor), readFlags, 0)
+	}
+	return file
+}
+
+// openPath resolves name, and the links in it, inside the sandbox.
+func (r *Recorder) openPath(name string) *os.File {
+	return r.openRegularFile(unix.Openat2(int(r.mounts["."].Fd()), name, &unix.OpenHow{Flags: pathFlags, Resolve: unix.RESOLVE_IN_ROOT}))
+}
+
+// openInputFiles returns the regular files that program has as its standard input or as arguments.
+func (r *Recorder) openInputFiles(program event.Program, threadID int) []*os.File {
+	files := []*os.File{r.openRegularFile(unix.Open(fmt.Sprintf("/proc/%d/fd/0", threadID), pathFlags, 0))}
+	arguments := program.Arguments[min(1, len(program.Arguments)):]
+	for _, name := range arguments[:min(inputFileLimit, len(arguments))] {
+		if !path.IsAbs(name) {
+			name = program.Directory + "/" + name
+		}
+		files = append(files, r.openPath(name))
+	}
+	return slices.DeleteFunc(files, func(file *os.File) bool { return file == nil })
+}
+
+// preserveInputFiles takes each file of an interpreter for its script. Another program may
+// pass a file on to an interpreter, as in "cat FILE | sh", or be one under another name.
+func (r *Recorder) preserveInputFiles(program event.Program, threadID int) {
+	for _, file := range r.openInputFiles(program, threadID) {
+		if status := getStatus(file); (program.IsInterpreter() || status.Size <= smallFileSize) && !r.isServerFile(r.getPath(file), status) {
+			r.preserveUnreadFile(writtenFile{File: file, origin: program.Origin}, !program.IsInterpreter())
+		}
+		file.Close()
+	}
+}
+
+// preserveUnreadFile reads file now, if the visit has changed it since its last read.
+func (r *Recorder) preserveUnreadFile(file writtenFile, isProvisional bool) {
+	status := getStatus(file.File)
+	changeTime := convertTime(status.Ctime)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	pending, isPending := r.written[getFileID(status)]
+	if file.origin.Cause.Input = 0; isPending {
+		file.origin, file.urls = pending.origin, pending.urls
+	}
+	isChanged := isPending || !changeTime.Before(r.options.BindTime) && r.isNewChange(changeTime)
+	if !isChanged || r.readVersions.hasVersion(status) || isProvisional && r.hasProvisionalVersionLocked(status) {
+		return
+	}
+	if hasCapacity := r.preserveLocked(file, isProvisional); !hasCapacity && !isProvisional {
+		r.addUnreadVersionLocked(file, status, false)
+	}
+	r.wakeWorker()
+}
+
+func (r *Recorder) hasProvisionalVersionLocked(status *unix.Statx_t) bool {
+	return isVersionFinal(status) && slices.ContainsFunc(r.preserved, func(version fileVersion) bool {
+		return version.id == getFileID(status) && version.changeTime == status.Ctime
+	})
+}
+
+// isVersionFinal reports whether a later write changes the file's time. That of a large file counts as final, because its reads are limited.
+func isVersionFinal(status *unix.Statx_t) bool {
+	return status.Size > smallFileSize || convertTime(status.Ctime).Before(GetFileClock())
+}
+
+// preserveLocked leaves half of the capacity to the versions that are not provisional.
+func (r *Recorder) preserveLocked(written writtenFile, isProvisional bool) (hasCapacity bool) {
+	sizeLimit, countLimit := event.MaxFileSize, fileLimit
+	if isProvisional {
+		sizeLimit, countLimit = sizeLimit/2, countLimit/2
+	}
+	if r.preservedSize > sizeLimit || len(r.preserved) >= countLimit {
+		return false
+	}
+	version := r.readVersion(written, r.getPath(written.File), isProvisional)
+	r.preserved, r.preservedSize = append(r.preserved, version), r.preservedSize+len(version.content)
+	return true
+}
+
+// isRedundant reports whether version is provisional, and its content or its path's limit makes it unnecessary.
+func (r *Recorder) isRedundant(version fileVersion, written map[fileID]writtenFile) bool {
+	if !version.isProvisional {
+		return false
+	}
+	if r.history[version.change.Path].versionCount >= versionLimit {
+		return true
+	}
+	file := written[version.id].File
+	if file == nil {
+		if file = r.openPath(version.change.Path); file == nil {
+			return false
+		}
+		defer file.Close()
+	}
+	prefix, _ := io.ReadAll(io.NewSectionReader(file, 0, int64(len(version.content)))) // the file may have shrunk
+	return bytes.Equal(prefix, version.content)
+}
