@@ -114,7 +114,7 @@ type checkpointEncoder struct {
 	lastID           uint64
 }
 
-// attachmentKey keeps its memory from being reused for other bytes.
+// attachmentKey keeps the garbage collector from reusing its memory for other bytes, and takeRecyclableLocked the adapter.
 type attachmentKey struct {
 	first  *byte
 	length int
@@ -136,6 +136,13 @@ func (e *checkpointEncoder) Attach(data []byte) uint64 {
 	}
 	e.ids[key], e.attachments = id, append(e.attachments, standby.Attachment{ID: id, Data: data})
 	return id
+}
+
+// takeAttachments completes a checkpoint.
+func (e *checkpointEncoder) takeAttachments() (attachments []standby.Attachment) {
+	clear(e.previousIDs)
+	e.previousIDs, e.ids, attachments, e.attachments = e.ids, e.previousIDs, e.attachments, nil
+	return attachments
 }
 
 func (e *checkpointEncoder) FindAttachment(uint64) []byte { return nil }
@@ -203,9 +210,7 @@ func (r *relay) buildCheckpointLocked(next *pendingCommit) (err error) {
 		next.releaseBuffers()
 		return err
 	}
-	clear(e.previousIDs)
-	e.previousIDs, e.ids, next.Attachments, e.attachments = e.ids, e.previousIDs, e.attachments, nil
-	next.requiredVersion = r.visit.appendedVersion
+	next.Attachments, next.requiredVersion = e.takeAttachments(), r.visit.appendedVersion
 	return nil
 }
 
@@ -281,13 +286,17 @@ func (r *relay) recycleEntryLocked(entry transcript.Entry) {
 	}
 }
 
-// takeRecyclableLocked gives next the spilled inputs that no leg retains.
+// takeRecyclableLocked gives next the spilled inputs that no leg retains and that the latest checkpoint does not
+// attach. A new standby gets those attachments from this memory, and the next checkpoint identifies them by its address.
 func (r *relay) takeRecyclableLocked(next *pendingCommit) {
 	k := &r.commits
 	if len(k.spilled) == 0 {
 		return
 	}
 	isRetained := map[*byte]bool{}
+	for key := range k.encoder.previousIDs {
+		isRetained[key.first] = true
+	}
 	for _, l := range r.legs {
 		for _, input := range l.retained {
 			isRetained[unsafe.SliceData(input.Data)] = true
