@@ -9,7 +9,7 @@ import (
 
 const (
 	// targetBatchSize is what a 130 MB/s disk writes in about 2 ms. A batch
-	// exceeds it by less than one record.
+	// exceeds it by less than one record, or one successor's repetitions.
 	targetBatchSize = 256 << 10
 	// maxPooledCapacity keeps rare large buffers out of the pool.
 	maxPooledCapacity = 4 * targetBatchSize

@@ -88,9 +88,9 @@ func newLane(ctx context.Context, writer *Writer, id record.Lane) *lane {
 	return l
 }
 
-// appendRecord copies a record into the open batch and returns that batch.
+// appendRecords copies entries, each followed by suffix, into one batch and returns that batch.
 // The caller holds the mutex of stream.
-func (l *lane) appendRecord(stream *Stream, entry record.Record, suffix []byte) *batch {
+func (l *lane) appendRecords(stream *Stream, suffix []byte, entries ...record.Record) *batch {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	wasEmpty := len(l.queue) == 0
@@ -98,7 +98,9 @@ func (l *lane) appendRecord(stream *Stream, entry record.Record, suffix []byte) 
 		l.queue = append(l.queue, l.allocateBatch())
 	}
 	open := l.queue[len(l.queue)-1]
-	open.data = record.Append(open.data, entry, suffix...)
+	for _, entry := range entries {
+		open.data = record.Append(open.data, entry, suffix...)
+	}
 	if stream.findPendingLocked(open) < 0 {
 		open.streams = append(open.streams, stream)
 	}

@@ -108,11 +108,23 @@ func (w *Writer) PrepareStream(id record.SessionID, source netip.Addr, position 
 	s := w.OpenStream(id)
 	s.lastSequence, s.window, s.source = position.LastSequence-uint64(len(entries)), position.window, w.throttle.acquireSource(source)
 	s.epoch, s.recent.isEnabled = position.Epoch, true
-	return s, func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		for _, entry := range entries {
-			s.appendAtLocked(entry.Time, entry.Type, entry.Payload, nil)
-		}
-	}, nil
+	return s, func() { s.repeatRecords(entries) }, nil
+}
+
+// repeatRecords puts originals into one batch, which is stored whole or not at all. Readers ignore
+// the earlier writer's records from the first repetition on, and their bytes may be acknowledged.
+func (s *Stream) repeatRecords(originals []record.Record) {
+	if len(originals) == 0 {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	repeats := make([]record.Record, len(originals))
+	for index, original := range originals {
+		repeats[index] = s.startRecordLocked(original.Time, original.Type, original.Payload, record.HeaderSize+len(original.Payload))
+	}
+	target := s.writer.lanes[record.Interactive].appendRecords(s, nil, repeats...)
+	for _, repeat := range repeats {
+		s.trackRecordLocked(target, repeat, nil)
+	}
 }

@@ -61,3 +61,33 @@ func TestPositionRequiresTheRecordsThatItDoesNotCarry(t *testing.T) {
 		t.Errorf("the position requires the durable record %d", position.RequiredSequence)
 	}
 }
+
+// Readers ignore a former owner's records from the successor's first one on. If a batch with only some of
+// the repetitions became durable, and the successor died, the originals of the others would be unreadable.
+func TestRepeatedRecordsShareOneBatch(t *testing.T) {
+	const repeatCount = 4
+	original := newStoppedWriter().OpenStream(record.NewSessionID())
+	original.KeepRecentRecords()
+	for range repeatCount {
+		original.AppendWire(make([]byte, 1000))
+	}
+	position := original.GetPosition()
+	position.Epoch++
+
+	w := newStoppedWriter()
+	interactive := w.lanes[record.Interactive]
+	for len(interactive.queue) == 0 || len(interactive.queue[0].data) < targetBatchSize-1000 {
+		w.OpenStream(record.NewSessionID()).AppendWire(make([]byte, 500))
+	}
+	stream, resume, err := w.PrepareStream(original.id, netip.IPv6Loopback(), position)
+	testenv.RequireNoError(t, err)
+	resume()
+	repeats := slices.DeleteFunc(slices.Collect(interactive.queue[0].data.Records()), func(entry record.Record) bool { return entry.Session != original.id })
+	if len(repeats) != repeatCount {
+		t.Fatalf("the first batch has %d repetitions, expected %d", len(repeats), repeatCount)
+	}
+	completeOldestBatch(interactive)
+	if !stream.isDurableLocked(repeatCount) || stream.pendingBytes != 0 {
+		t.Errorf("%d bytes are pending after that batch, expected 0", stream.pendingBytes)
+	}
+}

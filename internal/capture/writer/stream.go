@@ -131,11 +131,14 @@ func (s *Stream) AppendEvent(details event.Event) uint64 {
 }
 
 func (s *Stream) appendLocked(recordType record.Type, payload, suffix []byte) {
-	s.appendAtLocked(time.Now(), recordType, payload, suffix)
+	now, size := time.Now(), record.HeaderSize+len(payload)+len(suffix)
+	entry := s.startRecordLocked(now, recordType, payload, size)
+	target := s.writer.lanes[s.selectLaneLocked(recordType, size, now)].appendRecords(s, suffix, entry)
+	s.trackRecordLocked(target, entry, suffix)
 }
 
-func (s *Stream) appendAtLocked(now time.Time, recordType record.Type, payload, suffix []byte) {
-	size := record.HeaderSize + len(payload) + len(suffix)
+// startRecordLocked assigns the next sequence number, and charges size.
+func (s *Stream) startRecordLocked(now time.Time, recordType record.Type, payload []byte, size int) record.Record {
 	s.lastSequence++
 	s.pendingBytes += size
 	s.writer.backlogBytes.Add(int64(size))
@@ -146,14 +149,18 @@ func (s *Stream) appendAtLocked(now time.Time, recordType record.Type, payload, 
 	if recordType == record.Input {
 		s.exemptReplyLocked(now)
 	}
-	entry := record.Record{Session: s.id, Sequence: s.lastSequence, Epoch: s.epoch, Time: now, Type: recordType, Payload: payload}
-	target := s.writer.lanes[s.selectLaneLocked(recordType, size, now)].appendRecord(s, entry, suffix)
+	return record.Record{Session: s.id, Sequence: s.lastSequence, Epoch: s.epoch, Time: now, Type: recordType, Payload: payload}
+}
+
+// trackRecordLocked makes entry pending until target is durable.
+func (s *Stream) trackRecordLocked(target *batch, entry record.Record, suffix []byte) {
+	size := record.HeaderSize + len(entry.Payload) + len(suffix)
 	s.recent.addRecord(entry, suffix, target.lane.id)
 	if index := s.findPendingLocked(target); index >= 0 {
 		s.pending[index].byteCount += size
 		return
 	}
-	s.pending = append(s.pending, pendingBatch{batch: target, firstSequence: s.lastSequence, byteCount: size})
+	s.pending = append(s.pending, pendingBatch{batch: target, firstSequence: entry.Sequence, byteCount: size})
 }
 
 func (s *Stream) selectLaneLocked(recordType record.Type, size int, now time.Time) record.Lane {
