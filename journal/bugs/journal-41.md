@@ -16,6 +16,10 @@ the first ACK if they are still out of order. A packet splice logs them before i
 
 **Cost.** A SACK comes one sync later, and those bytes are logged twice. With `ack_gate: nfqueue` or a packet splice, input passes through one more queue.
 
-**Remains.** If another program deletes only the gate's nftables table under the eBPF filter, SACK blocks are not gated until the proxy has restored it.
+**Without the table.** The first fix failed open: if another program deleted only the gate's nftables table under the eBPF filter, such segments reached the socket until the proxy restored it.
+The ingress program now gives them the packet type multicast, which TCP discards, and the rule that queues them restores the type. The kernel allows that only in the prerouting hook, so the queue has moved there.
+That needs `drop_unicast_in_l2_multicast = 0`, the kernel's default,
+which the tunnel maintains. Rejected, by reasoning: a watermark for SACK blocks on the egress cannot describe an unlogged segment between two logged ones, and a mark with a blackhole route adds a second removable part.
 
 **Test.** `TestGate` and `TestPacketSplice` check every SACK block against the log. Without the fix, eight of their cases failed.
+`TestGate/*/lost_segment_without_the_table` deletes the table under a paused proxy.

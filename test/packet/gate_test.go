@@ -44,6 +44,7 @@ func TestGate(t *testing.T) {
 				t.Run("lost segment/"+name, func(t *testing.T) {
 					checkGatedSession(t, running, useIPv6, func(c *client, t testing.TB) { c.runReorderedCommands(t, running) })
 				})
+				t.Run("lost segment without the table/"+name, func(t *testing.T) { checkLossWithoutTable(t, running, useIPv6) })
 			}
 			if mode == config.GateEBPF { // With the other filter, a paused proxy completes no handshake.
 				t.Run("lost segment/before the accept", func(t *testing.T) { checkLossBeforeAccept(t, running) })

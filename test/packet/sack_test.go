@@ -69,14 +69,18 @@ func checkSACKBlocks(t testing.TB, packets trace, c *client, log *sessionLog) (b
 	return blockCount
 }
 
+func (c *client) sendSegments(t testing.TB, texts ...string) {
+	for _, text := range texts {
+		testenv.RequireNoError(t, c.sendText(text))
+		testenv.WaitUntil(t, "the segment is sent", func() bool { return c.getTCPInfo(t).Notsent_bytes == 0 })
+	}
+}
+
 // sendOutOfOrder loses the segments of lostText, which must have over 600 bytes, until
 // laterText has a SACK. It calls afterSending when the latter is on its way.
 func sendOutOfOrder(t testing.TB, running *labtest.Lab, c *client, lostText, laterText string, afterSending func()) {
 	defer dropPackets(t, running, "meta length > 600")()
-	for _, text := range []string{lostText, laterText} {
-		testenv.RequireNoError(t, c.sendText(text))
-		testenv.WaitUntil(t, "the segment is sent", func() bool { return c.getTCPInfo(t).Notsent_bytes == 0 })
-	}
+	c.sendSegments(t, lostText, laterText)
 	afterSending()
 	testenv.WaitUntil(t, "the client has a SACK", func() bool { return c.getTCPInfo(t).Sacked > 0 })
 }
@@ -103,4 +107,25 @@ func checkLossBeforeAccept(t *testing.T, running *labtest.Lab) {
 	if checkSACKBlocks(t, packets, c, waitForEvent(t, running, c, "close")) == 0 {
 		t.Error("the trace has no SACK block")
 	}
+}
+
+// checkLossWithoutTable pauses the proxy, which then neither logs input nor restores its table.
+func checkLossWithoutTable(t *testing.T, running *labtest.Lab, useIPv6 bool) {
+	checkGatedSession(t, running, useIPv6, func(c *client, t testing.TB) {
+		testenv.RequireNoError(t, running.Pause(proxyName))
+		if output, err := running.Command(proxyName, "nft", "delete table inet decoysplice_gate").CombinedOutput(); err != nil {
+			t.Errorf("delete the table: %v\n%s", err, output)
+		}
+		stopDropping := dropPackets(t, running, "meta length > 600")
+		c.sendSegments(t, "NOOP "+strings.Repeat("x", 600)+"\r\n", "NOOP later\r\n")
+		initialCount := c.getTCPInfo(t).Total_retrans
+		testenv.WaitUntil(t, "the client retransmits", func() bool { return c.getTCPInfo(t).Total_retrans > initialCount })
+		if c.getTCPInfo(t).Sacked > 0 {
+			t.Error("a paused proxy without its table has sent a SACK block")
+		}
+		stopDropping()
+		testenv.RequireNoError(t, running.Resume(proxyName))
+		c.readReply(t, 250)
+		c.readReply(t, 250)
+	})
 }

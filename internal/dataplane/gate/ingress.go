@@ -22,19 +22,32 @@ const (
 )
 
 // buildIngressProgram assembles the filter that gives orderedPriority to a pure
-// ACK, and to any segment that is in order and follows no delayed one.
+// ACK, and to any segment that is in order and follows no delayed one. Other payload gets
+// the packet type multicast, which TCP discards. Only the rule that queues it restores the type,
+// so no socket receives it while another program has removed that rule.
 func buildIngressProgram(indexes, states *ebpf.Map) asm.Instructions {
 	return slices.Concat(emitNetworkParser(), emitTCPParser(),
 		emitBlock("lookup", emitFlagJump(rawtcp.FIN|rawtcp.RST, "find_flow")),
 		emitPayloadSize(asm.R1),
 		asm.Instructions{asm.JEq.Imm32(asm.R1, 0, "ordered")},
 		emitBlock("find_flow", emitReversedKey()),
-		emitStateLookup(indexes, states, "pass"),
-		asm.Instructions{asm.LoadMem(asm.R0, stateRegister, stateDivertsInput, asm.Word), asm.JNE.Imm(asm.R0, 0, "pass")},
+		emitStateLookup(indexes, states, "unordered"),
+		asm.Instructions{asm.LoadMem(asm.R0, stateRegister, stateDivertsInput, asm.Word), asm.JNE.Imm(asm.R0, 0, "unordered")},
 		emitOrderCheck(),
 		asm.Instructions{
 			asm.Mov.Imm(asm.R0, orderedPriority).WithSymbol("ordered"),
 			asm.StoreMem(contextRegister, contextPriority, asm.R0, asm.Word),
+			asm.Ja.Label("pass"),
+		},
+		emitBlock("unordered", emitPayloadSize(asm.R1)),
+		asm.Instructions{asm.JEq.Imm32(asm.R1, 0, "pass")},
+		emitFlagJump(rawtcp.ACK, "require_queue"),
+		asm.Instructions{
+			asm.Ja.Label("pass"),
+			asm.Mov.Reg(asm.R1, contextRegister).WithSymbol("require_queue"),
+			asm.Mov.Imm(asm.R2, unix.PACKET_MULTICAST),
+			asm.FnSkbChangeType.Call(),
+			asm.JNE.Imm(asm.R0, 0, "drop"),
 		},
 		emitVerdicts())
 }
@@ -49,7 +62,7 @@ func emitReversedKey() asm.Instructions {
 		})
 }
 
-// emitOrderCheck jumps to "pass" unless the socket of stackTuple has all bytes before the segment.
+// emitOrderCheck jumps to "unordered" unless the socket of stackTuple has all bytes before the segment.
 func emitOrderCheck() asm.Instructions {
 	const ipv4TupleSize, ipv6TupleSize, currentNamespace = 12, 36, -1
 	const socketRegister, distanceRegister = stateRegister, verdictRegister
@@ -67,7 +80,7 @@ func emitOrderCheck() asm.Instructions {
 			asm.Mov.Imm(asm.R4, currentNamespace),
 			asm.Mov.Imm(asm.R5, 0),
 			asm.FnSkLookupTcp.Call(),
-			asm.JEq.Imm(asm.R0, 0, "pass"),
+			asm.JEq.Imm(asm.R0, 0, "unordered"),
 			asm.Mov.Reg(socketRegister, asm.R0),
 			asm.Mov.Imm(distanceRegister, 1),
 			asm.Mov.Reg(asm.R1, socketRegister),
@@ -80,6 +93,6 @@ func emitOrderCheck() asm.Instructions {
 			asm.Sub.Reg32(distanceRegister, asm.R0),
 			asm.Mov.Reg(asm.R1, socketRegister).WithSymbol("release"),
 			asm.FnSkRelease.Call(),
-			asm.JSGT.Imm32(distanceRegister, 0, "pass"),
+			asm.JSGT.Imm32(distanceRegister, 0, "unordered"),
 		})
 }

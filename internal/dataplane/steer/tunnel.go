@@ -227,8 +227,11 @@ func (t *tunnel) findOrCreateDevice() (*netlink.Vxlan, error) {
 func buildSysctls() map[string]string {
 	// No route without a mark leads back into the tunnel.
 	values := map[string]string{"ipv4/conf/all/rp_filter": "0", "ipv4/conf/" + TunnelName + "/rp_filter": "0"}
+	// The ACK gate gives some input the packet type multicast.
+	const dropsMulticast = "/drop_unicast_in_l2_multicast"
+	values["ipv4/conf/all"+dropsMulticast], values["ipv4/conf/"+TunnelName+dropsMulticast] = "0", "0"
 	if namespace.SupportsIPv6() {
-		values["ipv6/conf/"+TunnelName+"/disable_ipv6"] = "0"
+		values["ipv6/conf/"+TunnelName+"/disable_ipv6"], values["ipv6/conf/"+TunnelName+dropsMulticast] = "0", "0"
 	}
 	return values
 }
