@@ -8,9 +8,9 @@ DEB ?= $(BIN)
 # Process 1 of each sandbox, which decoysplice embeds.
 GUEST := internal/decoy/sandbox/standalone/standalone.bin
 
-# The commit from which test-upgrade upgrades a lab.
-RELEASE := 8d213c5
-RELEASE_BINARY := bin/test/release-$(RELEASE)/decoysplice
+# The commits from which test-upgrade upgrades a lab.
+RELEASES := 8d213c5 5e986ed4
+RELEASE_BINARIES := $(RELEASES:%=bin/test/release-%/decoysplice)
 
 CORE_COUNT := $(shell nproc)
 # Packages of unit tests that run at once, and parallel tests in each.
@@ -91,15 +91,15 @@ test-timing: test-requirements | $(patsubst test,test-simulator test-unit test-l
 	$(GO_TEST) -p $(TIMING_JOBS) -parallel $(TIMING_JOBS) -tags embedguest -run '$(TIMING_TESTS)' ./test/checker ./test/e2e ./test/faults
 
 # Needs the repository's history.
-$(RELEASE_BINARY):
+bin/test/release-%/decoysplice:
 	mkdir -p $(@D)/source
-	git archive --output=$(@D)/source.tar $(RELEASE)
+	git archive --output=$(@D)/source.tar $*
 	tar --extract --file=$(@D)/source.tar --directory=$(@D)/source
-	$(MAKE) -C $(@D)/source build BIN=$(abspath $(@D)) VERSION=$(RELEASE)
+	$(MAKE) -C $(@D)/source build BIN=$(abspath $(@D)) VERSION=$*
 	rm -r $(@D)/source $(@D)/source.tar
 
-test-upgrade: test-requirements $(RELEASE_BINARY)
-	$(GO_TEST) -tags embedguest,upgrade -run TestVisitsOfTheRelease ./test/visits -release $(abspath $(RELEASE_BINARY))
+test-upgrade: test-requirements $(RELEASE_BINARIES)
+	$(GO_TEST) -tags embedguest,upgrade -run TestVisitsOfTheRelease ./test/visits -releases $(abspath bin/test)
 
 # A test executable with cgo cannot be the first process of a sandbox, so it embeds one.
 # The race detector empties sync.Pool at random, so only test-unit counts the allocations of an exchange.

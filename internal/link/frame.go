@@ -27,7 +27,7 @@ import (
 )
 
 // Version is the version of the link protocol, of the message encoding, and of the types in the requests and views of package visit.
-const Version = 5
+const Version = 6
 
 // FrameType identifies the payload of a frame.
 type FrameType uint8

@@ -49,5 +49,5 @@ func TestOtherVersionIsRefused(t *testing.T) {
 	socket := newStream(newBufferConn(nil, 0))
 	testenv.RequireNoError(t, socket.writeJSON(frameHello, hello{Version: 2}))
 	_, err := readHello(socket, frameHello)
-	requireErrorText(t, err, "link version 2, expected 5")
+	requireErrorText(t, err, "link version 2, expected 6")
 }

@@ -28,6 +28,7 @@ type Member struct {
 	mutex       sync.Mutex
 	changed     sync.Cond
 	session     sessionEpoch
+	identity    Identity
 	owners      []*ownerLink // in rendezvous order
 	groups      []ownerGroup
 	ownersEpoch Epoch
@@ -272,6 +273,10 @@ func (m *Member) synchronizeLocked() {
 		AppendedVersion: m.appends.appendedVersion, AppendErr: m.appends.err, QueuedBytes: m.appends.queuedBytes, RemainingBytes: m.getRemainingBytesLocked(),
 	}
 	status.Version = m.committed.Version
+	if m.hasOtherIdentityLocked() {
+		m.appends.err = ErrOtherIdentity
+		status.HasQuorum, status.HasToken, status.AppendErr = false, false, ErrOtherIdentity
+	}
 	for _, owner := range m.owners {
 		owner.startWriterLocked()
 	}

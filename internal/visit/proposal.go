@@ -78,10 +78,14 @@ func (m *Member) propose(change func(*State)) { m.update(func() { m.proposeLocke
 // predictStateLocked returns the state after the pending changes, if no other member is faster.
 func (m *Member) predictStateLocked() State {
 	state := m.record.State
-	if !state.isFenced(m.session) {
-		for _, change := range m.proposal.changes {
-			change(&state)
-		}
+	if !m.proposal.isPending() || state.isFenced(m.session) || m.hasOtherIdentityLocked() {
+		return state
+	}
+	for _, change := range m.proposal.changes {
+		change(&state)
+	}
+	if !state.HasIdentity() && state.HasBegun() {
+		state.Identity = m.identity
 	}
 	return state
 }

@@ -54,7 +54,7 @@ func (d *Directory) RegisterMetrics(registry *monitor.Monitor, isOwner func() bo
 
 // updateEntry follows each change of e's record or blobs.
 func (u *usage) updateEntry(e *entry) {
-	size := int64(len(e.record.Log.Tail))
+	size := int64(len(e.record.Log.Tail) + len(e.record.Identity.Role))
 	for _, stored := range e.blobs {
 		size += fileOverhead + stored.size
 	}

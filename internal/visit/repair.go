@@ -12,7 +12,7 @@ import (
 
 const (
 	// repairPageSize keeps a message with that many records below protocol.MaxDataSize.
-	repairPageSize = 16
+	repairPageSize = 8
 	// repairDialTimeout is how long a round waits for an owner that is silent from its start.
 	repairDialTimeout = time.Second
 )

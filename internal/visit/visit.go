@@ -72,6 +72,7 @@ type Slot struct {
 
 // State is what the connections of a visit agree on.
 type State struct {
+	Identity Identity `json:"identity,omitzero"`
 	// Version is the number of deltas that have been appended.
 	Version uint64   `json:"version,omitempty"`
 	Log     deltaLog `json:"log,omitzero"`

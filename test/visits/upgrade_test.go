@@ -5,18 +5,26 @@ package visits
 import (
 	"flag"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
+	"decoysplice/internal/persona"
 )
 
 // A slot's files need the layers of the machine that made them, and a visit expires, so no stored lab can stand in.
-var releaseBinary = flag.String("release", "", "path of the previous release's decoysplice")
+var releaseDirectory = flag.String("releases", "", "directory with release-COMMIT/decoysplice for each release")
+
+func getReleaseBinary(commit string) string {
+	return filepath.Join(*releaseDirectory, "release-"+commit, "decoysplice")
+}
 
 func startDetachedLab(t *testing.T, binary, directory string, arguments ...string) *cluster {
 	if output, err := exec.Command(binary, slices.Concat([]string{"lab"}, arguments, []string{"--dir", directory, "--detach"})...).CombinedOutput(); err != nil {
@@ -30,28 +38,99 @@ func startDetachedLab(t *testing.T, binary, directory string, arguments ...strin
 }
 
 func TestVisitsOfTheReleaseKeepTheirFiles(t *testing.T) {
+	t.Parallel()
+	for _, commit := range []string{"8d213c5", "5e986ed4"} {
+		t.Run(commit, func(t *testing.T) { checkSlotsOfRelease(t, commit) })
+	}
+}
+
+func checkSlotsOfRelease(t *testing.T, commit string) {
+	t.Parallel()
 	testenv.ReserveCores(t, labtest.LabCoreCount)
 	const visitCount = 24 // The host keeps 20 in memory.
 	binary, directory := labtest.Build(t), t.TempDir()
-	c := startDetachedLab(t, *releaseBinary, directory, "up", "--agents=3", "--full=1", "--full-session-limit=2", "--cheap=ssh=1,postgres=1,modbus=1")
+	c := startDetachedLab(t, getReleaseBinary(commit), directory, "up", "--agents=3", "--full=1", "--full-session-limit=2", "--cheap=ssh=1,postgres=1,modbus=1")
 	v, database, modbus := c.newVisitor(t, "ssh"), c.newVisitor(t, "postgres"), c.newVisitor(t, "modbus")
 	database.expectOnce("CREATE TABLE t (v int); INSERT INTO t VALUES (7)", "")
 	expectContains(t, modbus.runMbpoll("7"), "Written 1")
 	for index := range visitCount {
 		v.withSource(index).expectOnce(fmt.Sprintf("echo %d > /tmp/f", index), "")
-		v.withSource(index).expectOnce("cat /tmp/f", fmt.Sprint(index))
+		v.withSource(index).expectOnce(trigger+"; cat /tmp/f", fmt.Sprint(triggerReply, "\n", index))
 	}
 	if count, err := monitor.SumGauge(c.RunCLI(t, "metrics", "agent-1"), "slots_suspended"); err != nil || count == 0 {
 		t.Fatalf("%v slots are suspended, with the error %v", count, err)
 	}
+	hostname := v.runOnce("hostname")
 	testenv.RequireNoError(t, c.Down())
 
+	// The addresses get other names, as they do if `lab up` learns a new persona.
+	files := c.readDeploymentFiles(t)
+	files.persona.Variety, files.persona.Roles = true, []persona.Role{newShopRole("first=1\n")}
+	testenv.RequireNoError(t, files.persona.Save(filepath.Join(directory, lab.PersonaFileName)))
 	c = startDetachedLab(t, binary, directory, "start")
 	v, database, modbus = c.newVisitor(t, "ssh"), c.newVisitor(t, "postgres"), c.newVisitor(t, "modbus")
 	for index := range visitCount {
 		v.withSource(index).expectOnce("echo upgraded >> /tmp/f; cat /tmp/f", fmt.Sprint(index, "\nupgraded"))
 	}
+	v.expectOnce("hostname; echo $HOSTNAME", hostname+"\n"+hostname)
+	expectContains(t, v.withSource(visitCount).runOnce("hostname"), "shop-")
 	database.expectOnce("SELECT v FROM t", "7")
 	expectContains(t, modbus.runMbpoll(), "[1]: \t7")
 	c.waitForArchives(t, "agent-1")
+}
+
+// The first full host keeps its disk. The visits of the second have only their archives.
+func TestVisitsOfTheReleaseKeepTheirLogsAndArchives(t *testing.T) {
+	t.Parallel()
+	testenv.ReserveCores(t, labtest.LabCoreCount)
+	binary, directory := labtest.Build(t), t.TempDir()
+	c := startDetachedLab(t, getReleaseBinary("5e986ed4"), directory, "up", "--agents=3", "--full=2", "--all-services", "--cheap=ssh=2,postgres=2,mysql=2,modbus=2")
+	var reads visitReads
+	add := func(v visitor, write, read, expected string) {
+		v.expectOnce(write, "")
+		expectContains(t, v.runOnce(read), expected)
+		reads.add(v, read)
+	}
+	var shells, devices []visitor
+	for _, decoys := range [][2]string{{"full-1", "full-2"}, {"full-2", "full-1"}} {
+		c.RunCLI(t, "drain", decoys[0], "--undo")
+		c.RunCLI(t, "drain", decoys[1])
+		v := c.newVisitor(t, "ssh")
+		shells, devices = append(shells, v), append(devices, c.newVisitor(t, "modbus"))
+		add(v.withService("postgres"), "CREATE TABLE t AS SELECT 7", "TABLE t", "7")
+		add(v.withService("mysql"), "CREATE TABLE t SELECT 8", "SELECT * FROM t", "8")
+		v.expectOnce("useradd -m guest; echo guest:secret | chpasswd", "")
+		add(v.withLogin("guest", "secret"), "echo guest > f", "cat f", "guest")
+		add(v, "echo slot > /tmp/f", machineSurvey+"; cat /tmp/f", "slot")
+		add(v.withSource(1), "echo rebooted > /tmp/f; "+startDaemon, "cat /tmp/f", "rebooted")
+	}
+	handOffRegisters(devices[1])
+	c.RunCLI(t, "drain", "full-2") // No write can take a slot now.
+	small, large := shells[0].withSource(2), shells[0].withSource(3)
+	add(small, "echo extra >> /root/backup.sh; mv /root/backup.sh /tmp/f", machineSurvey+"; cat /tmp/f", "extra")
+	large.uploadWithSCP(strings.Repeat("uploaded\n", 50_000), "/tmp/f")
+	add(large, "echo after > /tmp/g", "sha256sum /tmp/f; wc -l /tmp/f /tmp/g", "50002 total")
+	expectContains(t, devices[0].runMbpoll("7"), "Written 1")
+	c.RunCLI(t, "drain", "full-1", "--undo")
+	c.RunCLI(t, "drain", "full-2", "--undo")
+	lost := c.findFullMachine(t, "full-host-2")
+	c.waitForArchives(t, lost.agent)
+	testenv.RequireNoError(t, c.Down())
+	testenv.RequireNoError(t, os.RemoveAll(lost.listDirectories()[0]))
+
+	*c.Lab = *startDetachedLab(t, binary, directory, "start").Lab
+	expectUnchanged := func() {
+		reads.expectUnchanged()
+		expectContains(t, devices[0].runMbpoll(), "[1]: \t7")
+		expectContains(t, devices[1].runMbpoll(), "[1]: \t11")
+	}
+	expectUnchanged()
+	// The logins have stored the identities.
+	c.applyChange(t, func(f deploymentFiles) {
+		f.persona.Variety, f.persona.Roles = false, nil
+	})
+	small.expectOnce(trigger, triggerReply)
+	large.expectOnce(trigger, triggerReply)
+	expectUnchanged()
+	c.waitForArchives(t, "agent-1", "agent-2")
 }

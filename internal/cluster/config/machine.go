@@ -10,9 +10,6 @@ import (
 	"decoysplice/internal/protocol/generic"
 )
 
-// slotProtocols are those that one sandbox can serve together. The first that an address has names its visits.
-var slotProtocols = []string{"ssh", "postgres", "mysql"}
-
 // listenerLimit bounds the ports that a slot shows, and rangeListenerLimit those of one range.
 const listenerLimit, rangeListenerLimit = 32, 8
 
@@ -60,7 +57,7 @@ func (d *Deployment) ListAddressProtocols(address netip.Addr) (names []string) {
 
 // ListSlotProtocols returns the protocols of listeners that one sandbox can serve together. The first names their visit.
 func (d *Deployment) ListSlotProtocols(listeners []protocol.Listener) []string {
-	return slices.DeleteFunc(slices.Clone(slotProtocols), func(name string) bool {
+	return slices.DeleteFunc(slices.Clone(protocol.SlotProtocols), func(name string) bool {
 		return !slices.ContainsFunc(listeners, func(listener protocol.Listener) bool { return d.GetDecoyProtocol(listener.Protocol) == name })
 	})
 }
@@ -77,10 +74,23 @@ func (d *Deployment) ServesInOneSlot(personaName string, protocolNames []string)
 				}
 			}
 			lacksProtocol := member.Tier == protocol.Full && servedCount < len(protocolNames)
-			if servedCount > 0 && (host.External != nil || host.IsSingleSlot() || lacksProtocol) {
+			if servedCount > 0 && (host.hasOwnImage() || lacksProtocol) {
 				return false
 			}
 		}
 	}
 	return true
+}
+
+func (h DecoyHost) hasOwnImage() bool { return h.External != nil || h.IsSingleSlot() }
+
+// CanShowMachine reports whether member can be the machine that binding describes. That holds for
+// each decoy of a new visit, but a change of the deployment can add others while a visit lasts.
+func (h DecoyHost) CanShowMachine(member Decoy, binding *protocol.Binding) bool {
+	if h.hasOwnImage() {
+		return !binding.IsVaried && len(binding.Listeners) == 0
+	}
+	return member.Tier != protocol.Full || !binding.SharesSlot() || !slices.ContainsFunc(protocol.SlotProtocols, func(name string) bool {
+		return binding.SharesSlotWith(name) && !h.ServesProtocol(member, name)
+	})
 }

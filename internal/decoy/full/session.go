@@ -18,7 +18,7 @@ func (s *sandboxSlot) Open(ctx context.Context, binding protocol.Binding) (proto
 }
 
 func (s *slotService) openSession(ctx context.Context, binding protocol.Binding) (conn protocol.Conn, err error) {
-	binding = s.applyBootTime(binding)
+	binding = s.applyIdentity(binding)
 	s.recording.causes.SetSession(binding)
 	isReal := s.daemon != nil && s.daemon.daemon == &openSSHDaemon
 	// A login follows the deltas, which create the visit's earlier accounts. Only a first
@@ -88,4 +88,11 @@ func (s *slotService) logIn(ctx context.Context, binding protocol.Binding) (conn
 		s.addLoginUser(binding.Login.User)
 	}
 	return conn, err
+}
+
+// applyIdentity gives a session the machine that the slot was bound to, which the address's may no longer be.
+func (s *sandboxSlot) applyIdentity(binding protocol.Binding) protocol.Binding {
+	bound := &s.binding
+	binding.Hostname, binding.BootTime, binding.IsVaried, binding.Role, binding.Listeners = bound.Hostname, bound.BootTime, bound.IsVaried, bound.Role, bound.Listeners
+	return binding
 }

@@ -134,8 +134,9 @@ func (a *restoredSession) restoreConnection(s *server) (*connection, error) {
 		current.deployment.ReturnTTL = a.origin.returnTTL
 	}
 	sessionID, idErr := record.Parse(binding.SessionID)
-	identity, role, err := s.findIdentity(current, binding)
-	if err := errors.Join(idErr, err); err != nil {
+	identity, _, err := s.findIdentity(current, binding)
+	role, roleErr := current.findRole(a.origin.identity)
+	if err := errors.Join(idErr, roleErr, err); err != nil {
 		return nil, err
 	}
 	switchAddress := selectSwitch(current.deployment.Switches, state.switchAddress)
@@ -154,7 +155,7 @@ func (a *restoredSession) restoreConnection(s *server) (*connection, error) {
 		return nil, errors.Join(err, socket.SetLinger(0), socket.Close())
 	}
 	c := s.newConnection(s.moves.ctx, current, socket, binding, log)
-	c.identity, c.role, a.resumeLog = identity, role, resumeLog
+	c.identity, c.role, c.visit.identity, a.resumeLog = identity, role, a.origin.identity, resumeLog
 	c.socket.queue.restoreChunks(state.socket.Output)
 	if c.socket.Conn, a.startSocket, err = s.gate.Restore(socket, state.socket, &c.socket); err != nil {
 		c.releaseLog()

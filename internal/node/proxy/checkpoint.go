@@ -39,7 +39,7 @@ var errUnkeptOutput = errors.New("the attacker has not acknowledged the handshak
 // a session. The parts that change least come first.
 type checkpoint struct {
 	// origin is encoded only once.
-	origin        []byte
+	origin        []byte `snapshot:",immutable"`
 	switchAddress netip.Addr
 	// conversation is encoded apart, since its externals exist only once the other fields are restored.
 	conversation   []byte
@@ -48,10 +48,11 @@ type checkpoint struct {
 	socket         gate.State
 }
 
-// origin is the constant part of a checkpoint.
+// origin is the part of a checkpoint that is constant once the session has entered its visit.
 type origin struct {
 	binding   protocol.Binding
 	returnTTL time.Duration
+	identity  visit.Identity
 }
 
 // conversation is the state above the socket.
@@ -220,7 +221,7 @@ func (r *relay) encodeCheckpointLocked(next *pendingCommit) error {
 	chunks, firstOffset, endOffset := r.socket.queue.listChunks()
 	legs, err := r.saveLegsLocked()
 	if e.origin == nil && err == nil {
-		e.origin, err = snapshot.Encode(&origin{r.binding, r.settings.deployment.ReturnTTL})
+		e.origin, err = snapshot.Encode(&origin{r.binding, r.settings.deployment.ReturnTTL, r.visit.identity})
 	}
 	if err != nil {
 		return err

@@ -36,11 +36,12 @@ type connection struct {
 	settings *settings
 	profile  profile
 	identity *persona.Identity
-	role     *persona.Role // nil if the address has none
-	adapter  protocol.Adapter
-	binding  protocol.Binding
-	tcp      *net.TCPConn
-	socket   capturedConn
+	// role is that of visitState.identity, or nil.
+	role    *persona.Role
+	adapter protocol.Adapter
+	binding protocol.Binding
+	tcp     *net.TCPConn
+	socket  capturedConn
 
 	plaintext      plaintextTracker
 	handoffEndTime atomic.Pointer[time.Time]
@@ -97,7 +98,8 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 	c.probe = probe
 	s.metrics.sessions.Increment(connect.Protocol)
 	if c.visit.listeners = current.deployment.ListListeners(target.Addr()); c.visit.listeners != nil {
-		connect.VisitProtocol = c.selectCommonProtocol(current.deployment.ListSlotProtocols(c.visit.listeners))
+		c.visit.commonProtocol = c.selectCommonProtocol(current.deployment.ListSlotProtocols(c.visit.listeners))
+		connect.VisitProtocol = c.visit.commonProtocol
 	}
 	c.Record(connect)
 	c.closeLog(c.runSession(ctx, socket))
@@ -166,12 +168,12 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 	case probeRelayed:
 		defer time.AfterFunc(relayedProbeTimeout, func() { c.abortSession(errProbeTimeout) }).Stop()
 	}
-	if c.identity, c.role, err = c.server.selectIdentity(c.settings, c.binding); err != nil {
+	if c.identity, c.visit.addressRole, err = c.server.selectIdentity(c.settings, c.binding); err != nil {
 		slog.Error("no identity", "target", c.binding.Target, "error", err)
 		return err.Error()
 	}
-	c.binding.Hostname, c.binding.BootTime = c.identity.Hostname, c.identity.BootTime
-	c.binding.Kernel = protocol.FindKernel(c.Persona(), c.binding.Protocol)
+	c.visit.addressPersona = c.binding.Persona
+	c.bindAddress(c.binding.Protocol)
 
 	if cause, err := c.admitConnection(); err != nil {
 		c.server.metrics.rejections.Increment(cause)
@@ -182,9 +184,10 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 
 	defer c.flushPlaintext()
 	defer c.countDeparture()
-	c.binding.IsVaried = c.Persona().Variety && c.settings.servesInOneSlot(c.binding.Persona, []string{c.binding.Protocol})
-	c.bindListeners()
 	c.joinVisit()
+	if c.mayJoinOtherProtocol() {
+		c.visit.protocolMember = c.visit.member
+	}
 	defer c.leaveVisit()
 	c.isDormant.Store(c.startsDormant())
 	attacker, login, err := c.adapter.Accept(c.socket.ctx, &c.socket, c)

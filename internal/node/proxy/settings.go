@@ -18,6 +18,7 @@ import (
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/verify"
 	"decoysplice/internal/session/pace"
+	"decoysplice/internal/visit"
 )
 
 // settings is one immutable version of the cluster's configuration. A session
@@ -41,6 +42,8 @@ type settings struct {
 	readOnlyPatterns map[string]*regexp.Regexp
 	// slotSupport has the results of servesInOneSlot.
 	slotSupport *sync.Map
+	// encodedRoles has each role of the personas.
+	encodedRoles map[*persona.Role]visit.EncodedRole
 }
 
 // profile is a persona with the latencies that have been observed for it.
@@ -97,6 +100,7 @@ func loadSettings(state control.State, previous *settings) (*settings, error) {
 		return nil, err
 	}
 	loaded.catalogExternals = loaded.catalog.NameExternals()
+	loaded.encodedRoles = map[*persona.Role]visit.EncodedRole{}
 	for name, path := range deployment.Personas {
 		content, err := readFile(path)
 		if err != nil {
@@ -110,6 +114,9 @@ func loadSettings(state control.State, previous *settings) (*settings, error) {
 			loaded.profiles[name] = previous.profiles[name]
 		} else {
 			loaded.profiles[name] = profile{persona: description, latency: pace.NewModels(description)}
+		}
+		for _, role := range loaded.findPersona(name).ListRoles() {
+			loaded.encodedRoles[role] = visit.EncodeRole(role)
 		}
 	}
 	return loaded, nil

@@ -13,6 +13,7 @@ import (
 	"decoysplice/internal/link"
 	"decoysplice/internal/link/witness"
 	"decoysplice/internal/node/proxy/pool"
+	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/visit"
 )
@@ -28,14 +29,21 @@ type visitState struct {
 	// listeners holds those of the target address of a new connection, if it has several protocols.
 	listeners []protocol.Listener
 	member    *visit.Member // nil if the connection is its own visit
-	// commonProtocol names the visit of the address's slot, if that is another protocol. member is then nil until
-	// joinCommonVisit. protocolMember is in the visit of the session's own protocol, which keeps its password guesses.
-	commonProtocol string
+	// commonProtocol, addressPersona and addressRole are those of the target address by the settings of a new connection.
+	// commonProtocol is empty unless the session's protocol shares a slot with another.
+	commonProtocol, addressPersona string
+	addressRole                    *persona.Role
+	// identity is what the session shows. It is final once the session has entered its visit.
+	identity visit.Identity
+	// protocolMember is nil unless member may be replaced by one in the visit of another protocol. It is in
+	// the visit of the session's own protocol, which keeps its password guesses.
 	protocolMember *visit.Member
 	// ctx ends with the session, which may outlive its socket.
 	ctx                   context.Context
 	cancel                context.CancelFunc
 	hasToken, isAcquiring bool
+	// hasEntered is set once member is final.
+	hasEntered bool
 	// isPinPending is set until the owners have accepted pin, the latest request.
 	pin          pinRequest
 	isPinPending bool
@@ -105,7 +113,7 @@ func (c *connection) sharesMachine() bool {
 // joinVisit contacts the visit's owners without waiting for them.
 func (c *connection) joinVisit() {
 	c.visit.ctx, c.visit.cancel = context.WithCancel(context.Background())
-	if c.sharesMachine() && c.visit.commonProtocol == "" {
+	if c.sharesMachine() {
 		c.joinOwners()
 	}
 }
@@ -123,7 +131,7 @@ func (c *connection) joinOwners() {
 // had the time to take it. A waiting login would otherwise get it in between.
 func (c *connection) leaveVisit() {
 	const successorTimeout = 10 * time.Second
-	if c.visit.cancel(); c.visit.protocolMember != nil {
+	if c.visit.cancel(); c.visit.protocolMember != nil && c.visit.protocolMember != c.visit.member {
 		c.visit.protocolMember.Leave()
 	}
 	switch member := c.visit.member; {
@@ -140,9 +148,8 @@ func (c *connection) leaveVisit() {
 // enterVisit follows the login. It opens a lease in the visit's slot, or else
 // acquires the token that lets the session start on the cheap tier.
 func (c *connection) enterVisit() error {
-	c.joinCommonVisit()
 	for c.sharesMachine() && c.visit.loginErr == nil {
-		state, err := c.waitForTurn()
+		state, err := c.enterSelectedVisit()
 		if err != nil {
 			return err
 		}
@@ -168,7 +175,10 @@ func (c *connection) waitForTurn() (visit.State, error) {
 	for {
 		ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
 		state, err := c.enterOrReviveSlot(ctx)
-		if cancel(); err != nil {
+		if cancel(); err == nil {
+			err = c.adoptIdentity(state)
+		}
+		if err != nil {
 			c.reportVisitRefusal(err)
 		}
 		if err != nil || state.HasSlot() || !state.HasArchive() {
@@ -210,6 +220,7 @@ func (r *relay) resumeVisit() {
 		return
 	}
 	v := &r.visit
+	v.member.SetIdentity(v.identity)
 	r.machine.HandleMove()
 	v.hasLapsed, v.mayHaveWritten = true, !r.machine.IsAnswered() || v.isSlotPending && r.machine.MayWriteLater()
 	switch {

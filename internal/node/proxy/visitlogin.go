@@ -21,7 +21,7 @@ func (c *connection) ChoosePassword(user, password string) (isAccepted bool) {
 		return false
 	}
 	switch {
-	case c.visit.member != nil, c.visit.protocolMember != nil:
+	case c.visit.member != nil:
 	case c.settings.deployment.ReturnTTL > 0: // SMTP needs its visit only for this.
 		c.visit.member = c.server.visits.Join(c.binding, func(*visit.Member) {})
 	default:
@@ -46,7 +46,7 @@ func (c *connection) refuseLogin(cause error) {
 
 // QueryAccount implements protocol.Authenticator.
 func (c *connection) QueryAccount(query protocol.AccountQuery) (account protocol.StoredAccount) {
-	c.joinCommonVisit()
+	c.joinLikelyVisit()
 	// The second query waits for a host whose fault has interrupted the first.
 	canRepeat := c.binding.Protocol == shell.Protocol
 	for mustWait := false; c.sharesMachine() && c.visit.loginErr == nil; mustWait = true {
@@ -83,6 +83,9 @@ func (c *connection) findAccountSlot(mustWait bool) (visit.State, error) {
 	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
 	defer cancel()
 	state, isLocked, err := c.visit.member.ReadState(ctx)
+	if err == nil {
+		err = c.adoptIdentity(state)
+	}
 	if err != nil {
 		c.reportVisitRefusal(err)
 	}

@@ -1,10 +1,10 @@
 package proxy
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
+	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/visit"
 )
@@ -20,52 +20,80 @@ func (s *settings) servesInOneSlot(personaName string, protocolNames []string) b
 	return result.(bool)
 }
 
-// bindListeners tells the decoys about the other services of the address. If the session's
-// protocol shares a slot with some of those, it also chooses their common visit.
-func (c *connection) bindListeners() {
+// hasCheapDecoy is false for a persona that has been removed or renamed.
+func (s *settings) hasCheapDecoy(personaName, protocolName string) bool {
+	for _, host := range s.deployment.ListDecoyHosts() {
+		for _, decoy := range host.Decoys {
+			if decoy.Tier == protocol.Cheap && decoy.Persona == personaName && host.ServesProtocol(decoy, protocolName) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// findRole decodes the role of identity unless it is a current one.
+func (s *settings) findRole(identity visit.Identity) (*persona.Role, error) {
+	for role, encoded := range s.encodedRoles {
+		if encoded == identity.Role {
+			return role, nil
+		}
+	}
+	return identity.DecodeRole()
+}
+
+// bindAddress gives a new connection the machine that its settings describe, in the visit of visitProtocol.
+func (c *connection) bindAddress(visitProtocol string) {
+	b, v := &c.binding, &c.visit
+	b.Persona, b.Hostname, b.BootTime = v.addressPersona, c.identity.Hostname, c.identity.BootTime
+	isBundled := (c.Persona().Variety || v.listeners != nil) && c.settings.servesInOneSlot(b.Persona, []string{b.Protocol})
+	b.IsVaried, b.Listeners, b.VisitProtocol, c.role = isBundled && c.Persona().Variety, nil, "", nil
+	if b.IsVaried {
+		c.role = v.addressRole
+	}
+	if isBundled && slices.Contains(c.settings.deployment.ListSlotProtocols(v.listeners), b.Protocol) {
+		b.Listeners = v.listeners
+	}
+	if visitProtocol != b.Protocol || visitProtocol == v.commonProtocol {
+		b.VisitProtocol = visitProtocol
+	}
+	c.bindKernel()
+	v.identity = visit.NewIdentity(*b, c.settings.encodedRoles[c.role])
+}
+
+// bindKernel uses the current persona, as the emulators do.
+func (c *connection) bindKernel() {
 	b := &c.binding
-	listeners := c.visit.listeners
-	if listeners == nil {
-		return
+	protocolName := b.Protocol
+	if len(b.Listeners) > 0 {
+		protocolName = "ssh"
 	}
-	names := c.settings.deployment.ListSlotProtocols(listeners)
-	if !slices.Contains(names, b.Protocol) || !c.settings.servesInOneSlot(b.Persona, []string{b.Protocol}) {
-		return
-	}
-	b.Listeners, b.Kernel = listeners, protocol.FindKernel(c.Persona(), "ssh")
-	switch common := c.selectCommonProtocol(names); common {
-	case "":
-	case b.Protocol:
-		b.VisitProtocol = b.Protocol
-	default:
-		c.visit.commonProtocol = common
-		c.visit.protocolMember = c.server.visits.Join(*b, func(*visit.Member) {})
-	}
+	b.Kernel = protocol.FindKernel(c.settings.findPersona(b.Persona), protocolName)
 }
 
-// selectCommonProtocol takes the protocols of the address's slot. It returns "" unless they share the session's visit.
-func (c *connection) selectCommonProtocol(names []string) string {
-	if len(names) < 2 || !slices.Contains(names, c.binding.Protocol) || !c.sharesMachine() || !c.settings.servesInOneSlot(c.binding.Persona, names) {
-		return ""
+// adoptIdentity gives a session that has no leg yet the machine on which the visit of state has begun.
+func (c *connection) adoptIdentity(state visit.State) error {
+	if !state.HasIdentity() || state.Identity == c.visit.identity {
+		return nil
 	}
-	return names[0]
-}
-
-// joinCommonVisit precedes the first use of visitState.member. A visit that began before the
-// address's services shared a slot has its writes under the session's own protocol, and continues there.
-func (c *connection) joinCommonVisit() {
-	v := &c.visit
-	if v.commonProtocol == "" || v.member != nil {
-		return
+	role, err := c.settings.findRole(state.Identity)
+	if err != nil {
+		return err
 	}
-	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
-	defer cancel()
-	switch state, _, err := v.protocolMember.ReadState(ctx); {
-	case err != nil:
-		c.reportVisitRefusal(err)
-		c.refuseLogin(err)
-	case !state.HasSlot() && !state.IsWritten():
-		c.binding.VisitProtocol = v.commonProtocol
+	if r := c.relay.Load(); r != nil { // It is dormant.
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.commits.encoder.origin = nil
 	}
-	c.joinOwners()
+	b := &c.binding
+	addressPersona := b.Persona
+	if err := state.Identity.ApplyTo(b); err != nil {
+		return err
+	}
+	if b.Persona != addressPersona && !c.settings.hasCheapDecoy(b.Persona, b.Protocol) {
+		b.Persona = addressPersona
+	}
+	c.bindKernel()
+	c.visit.identity, c.role = state.Identity, role
+	return nil
 }

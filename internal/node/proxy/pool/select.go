@@ -87,6 +87,10 @@ func (p *Pool) listCandidatesLocked(request Request) []candidate {
 		}
 		p.classes[key] = candidates
 	}
+	isUnfit := func(option candidate) bool { return !option.host.CanShowMachine(option.Decoy, &request.Binding) }
+	if slices.ContainsFunc(candidates, isUnfit) {
+		return slices.DeleteFunc(slices.Clone(candidates), isUnfit)
+	}
 	return candidates
 }
 
