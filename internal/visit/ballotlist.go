@@ -85,7 +85,7 @@ func (d *Directory) listBallots(keys []Key) (page ballotPage) {
 				listed.OpenIDs = append(listed.OpenIDs, id)
 			}
 			if stored.isConfirmed {
-				listed.CopySizes[id] = stored.size
+				listed.CopySizes[id] = stored.syncedSize
 			}
 		}
 		page.Ballots = append(page.Ballots, listed)

@@ -52,7 +52,7 @@ func (r *repairRound) planBlobCopies(planned blobCopy) (copies []blobCopy) {
 	for _, owner := range r.inventories[len(r.inventories)-1].rankOwners(planned.key) {
 		ownerNames = append(ownerNames, owner.name)
 		switch reached := r.owners[owner.name]; {
-		case reached == nil || reached.call == nil:
+		case reached == nil || reached.call == nil || reached.recovery.HasFailedStore:
 		case r.hasCopy(owner.name, planned.key, planned.blob),
 			planned.isPending() && slices.Contains(reached.listed[planned.key].OpenIDs, planned.blob.ID):
 			holderNames = append(holderNames, owner.name)
@@ -79,13 +79,14 @@ func (r *repairRound) hasCopy(ownerName string, key Key, blob Blob) bool {
 	return owner != nil && owner.call != nil && owner.listed[key].CopySizes[blob.ID] >= blob.Size
 }
 
+// findCopy prefers an owner whose store works.
 func (r *repairRound) findCopy(key Key, blob Blob) (ownerName string, found bool) {
-	for name := range r.owners {
-		if r.hasCopy(name, key, blob) {
-			return name, true
+	for name, owner := range r.owners {
+		if r.hasCopy(name, key, blob) && (!found || !owner.recovery.HasFailedStore) {
+			ownerName, found = name, true
 		}
 	}
-	return "", false
+	return ownerName, found
 }
 
 // searchPastOwners returns neither a name nor an error if all answer that they have no copy.

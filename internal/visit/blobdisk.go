@@ -22,7 +22,7 @@ import (
 
 const (
 	blobDirectoryName = "visits"
-	// memoryCapacity bounds the blobs of an owner without a usable directory.
+	// memoryCapacity bounds the blobs of an owner without a store.
 	memoryCapacity = 256 << 20
 )
 
@@ -68,11 +68,17 @@ func parseBlobName(fileName string) (name blobName, err error) {
 	return name, errors.Join(errs[:]...)
 }
 
-// listFiles creates the directory if necessary, and returns the size of each blob.
-func (d blobDirectory) listFiles() (map[blobName]int64, error) {
-	if err := os.MkdirAll(string(d), 0o700); err != nil {
-		return nil, err
+// probeWrite returns the error that a new blob would have.
+func (d blobDirectory) probeWrite() error {
+	path := filepath.Join(string(d), "probe")
+	if err := atomicfile.Write(path, []byte{'\n'}, 0o600); err != nil {
+		return err
 	}
+	return os.Remove(path)
+}
+
+// listFiles returns the size of each blob.
+func (d blobDirectory) listFiles() (map[blobName]int64, error) {
 	files, err := os.ReadDir(string(d))
 	sizes := map[blobName]int64{}
 	for _, file := range files {

@@ -2,6 +2,7 @@ package visit
 
 import (
 	"bytes"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -29,7 +30,7 @@ type Directory struct {
 	mutex     sync.Mutex
 	returnTTL time.Duration
 	entries   map[Key]*entry
-	store     *store // nil unless OpenStore has succeeded
+	store     *store // nil without OpenStore
 	disk      blobDisk
 	usage     usage
 	recovery  recovery
@@ -133,6 +134,11 @@ func (d *Directory) ensureEntryLocked(key Key) *entry {
 // Join adds the session of binding to its visit until the result is closed. A binding without a session
 // is an observer, and one without a protocol either starts a call.
 func (d *Directory) Join(binding protocol.Binding) protocol.Conn {
+	if d.isStoreUnread() {
+		refused, _ := newPipe()
+		refused.close()
+		return refused
+	}
 	if binding.SessionID == "" && binding.Protocol == "" {
 		return d.acceptCall()
 	}
@@ -169,7 +175,7 @@ func (e *entry) awaitsWriter(c *memberConn) bool {
 	return !e.record.HasSlot() && e.isWriterConnected() && c.SessionID != e.record.Writer
 }
 
-// Read blocks until the member's view differs from the previous one.
+// Read blocks until the member's view differs from the previous one. It fails if the owner cannot sync that view.
 func (c *memberConn) Read() (protocol.Message, error) {
 	c.directory.mutex.Lock()
 	defer c.directory.mutex.Unlock()
@@ -185,9 +191,11 @@ func (c *memberConn) Read() (protocol.Message, error) {
 			JoinEpoch: c.joinEpoch, IsUnwatched: c.directory.watch.isUnwatched,
 		}
 		if message, err := encodeMessage(&current); err != nil || !bytes.Equal(message.Data, c.sentView) {
+			if err = errors.Join(err, c.directory.logRecordLocked(e)); err != nil {
+				return protocol.Message{}, err
+			}
 			c.sentView = message.Data
-			c.directory.logRecordLocked(e)
-			return message, err
+			return message, nil
 		}
 	}
 	return protocol.Message{}, net.ErrClosed

@@ -17,11 +17,15 @@ const syncedPartSize = 16 << 20
 
 // storedBlob is an owner's copy of a blob.
 type storedBlob struct {
-	size int64
+	size, syncedSize int64
 	// isConfirmed is set once a writer may know of the copy.
 	isConfirmed bool
 	// hasAuthor is set while the call that has created the blob is open.
 	hasAuthor bool
+}
+
+func newSyncedBlob(size int64) *storedBlob {
+	return &storedBlob{size: size, syncedSize: size, isConfirmed: true}
 }
 
 // pipeEnd is an unbuffered protocol.Conn.
@@ -127,7 +131,7 @@ func (d *Directory) receiveBlob(caller *call, request callRequest) error {
 		}
 	})
 	file, err := d.disk.openFile(name, os.O_RDWR|os.O_CREATE)
-	if err != nil {
+	if d.reportFailure(err) != nil {
 		return err
 	}
 	defer file.Close()
@@ -137,7 +141,10 @@ func (d *Directory) receiveBlob(caller *call, request callRequest) error {
 		switch {
 		case err != nil:
 		case len(chunk) == 0:
-			if err = file.Sync(); err == nil && !updateCopy(func(*entry) { stored.isConfirmed = stored.isConfirmed || !reply.IsFull }) {
+			confirmCopy := func(*entry) {
+				stored.syncedSize, stored.isConfirmed = max(stored.syncedSize, reply.Size), stored.isConfirmed || !reply.IsFull
+			}
+			if err = d.reportFailure(file.Sync()); err == nil && !updateCopy(confirmCopy) {
 				reply.Size = 0
 			}
 			if err == nil {
@@ -149,11 +156,11 @@ func (d *Directory) receiveBlob(caller *call, request callRequest) error {
 			if reply.IsFull {
 				continue
 			}
-			if _, err = file.WriteAt(chunk, reply.Size); err == nil && !updateCopy(func(*entry) { stored.size = max(stored.size, end) }) {
+			if _, err = file.WriteAt(chunk, reply.Size); d.reportFailure(err) == nil && !updateCopy(func(*entry) { stored.size = max(stored.size, end) }) {
 				return nil
 			}
 			if err == nil && end/syncedPartSize > reply.Size/syncedPartSize {
-				err = file.Sync()
+				err = d.reportFailure(file.Sync())
 			}
 			reply.Size = end
 		}

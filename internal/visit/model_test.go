@@ -165,17 +165,17 @@ func (v *visitModel) injectFaults() {
 }
 
 // cutPower restarts the owners with what they have synced.
-func (v *visitModel) cutPower(names []string) {
+func (c *modelCluster) cutPower(names []string) {
 	for _, name := range names {
-		v.stopOwner(name)
+		c.stopOwner(name)
 	}
-	loaded := v.listOwners()
+	loaded := c.listOwners()
 	for _, name := range names {
 		loaded[name] = loadSyncedState(loaded[name])
 	}
 	for _, name := range names {
-		v.sleepUpTo(200 * time.Millisecond)
-		v.startOwner(name, loaded[name])
+		c.sleepUpTo(200 * time.Millisecond)
+		c.startOwner(name, loaded[name])
 	}
 }
 

@@ -1,10 +1,11 @@
 package visit
 
 import (
-	"bytes"
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -15,7 +16,18 @@ type modelDisk struct {
 	// syncedSizes maps each *memoryFile to an int.
 	syncedSizes sync.Map
 	waitForSync func()
+	// fault is the zero diskFault while the disk works.
+	fault atomic.Int32
 }
+
+type diskFault = int32
+
+const (
+	// faultFull stores only the first half of each write.
+	faultFull diskFault = iota + 1
+	// faultSync replaces the unsynced bytes of a file by zeros at each sync.
+	faultSync
+)
 
 // modelFile is an open file of a modelDisk.
 type modelFile struct {
@@ -34,8 +46,22 @@ func (f modelFile) getSize() int {
 func (f modelFile) Sync() error {
 	size := f.getSize()
 	f.disk.waitForSync()
+	if f.disk.fault.Load() == faultSync {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		clear(f.data[f.getSyncedSize():])
+		return syscall.EIO
+	}
 	f.markSynced(size)
 	return nil
+}
+
+func (f modelFile) WriteAt(data []byte, offset int64) (int, error) {
+	if f.disk.fault.Load() == faultFull {
+		count, _ := f.memoryFile.WriteAt(data[:len(data)/2], offset) // Memory does not fail.
+		return count, syscall.ENOSPC
+	}
+	return f.memoryFile.WriteAt(data, offset)
 }
 
 func (f modelFile) markSynced(size int) {
@@ -56,8 +82,6 @@ func (f modelFile) readSynced() []byte {
 }
 
 func (f modelLogFile) Write(data []byte) (int, error) { return f.WriteAt(data, int64(f.getSize())) }
-
-func (modelLogFile) Truncate(int64) error { panic("the model has no database") }
 
 func (d *modelDisk) openFile(name blobName, flag int) (blobFile, error) {
 	file, err := d.memoryDisk.openFile(name, flag)
@@ -86,17 +110,29 @@ func (c *modelCluster) attachDisk(d *Directory) *Directory {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	disk := &modelDisk{waitForSync: c.waitForSync}
-	disk.log = modelLogFile{modelFile{&memoryFile{}, disk}}
-	for key := range d.entries {
-		_, _ = disk.log.Write(encodeEntries(d.buildStoredEntryLocked(key))) // Memory does not fail.
-	}
-	disk.log.markSynced(disk.log.getSize())
+	disk.rewriteLogLocked(d)
 	for name, file := range getBlobFiles(d).Range {
 		disk.files.Store(name, file)
 		disk.syncedSizes.Store(file, len(file.(*memoryFile).data))
 	}
-	d.disk, d.store = disk, &store{log: changeLog{files: [2]logFile{disk.log}}, changedKeys: map[Key]struct{}{}, changed: make(signal, 1)}
+	d.disk, d.store = disk, &store{changedKeys: map[Key]struct{}{}, changed: make(signal, 1)}
+	d.store.log.setFile(disk.log)
 	return d
+}
+
+// rewriteLogLocked starts a log in which the present entries of source are synced.
+func (d *modelDisk) rewriteLogLocked(source *Directory) {
+	d.log = modelLogFile{modelFile{&memoryFile{}, d}}
+	for key := range source.entries {
+		d.log.data = append(d.log.data, encodeEntries(source.buildStoredEntryLocked(key))...)
+	}
+	d.log.markSynced(d.log.getSize())
+}
+
+func (d *Directory) hasAllRecords() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.recovery.isComplete()
 }
 
 // loadSyncedState returns the directory that a process would load after d's machine has lost power.
@@ -105,7 +141,9 @@ func loadSyncedState(d *Directory) *Directory {
 	loaded.mutex.Lock()
 	defer loaded.mutex.Unlock()
 	loaded.recovery.Phase = recoveryOutdated
-	decodeEntries(bytes.NewReader(disk.log.readSynced()), loaded.loadEntryLocked)
+	for _, stored := range decodeEntries(disk.log.readSynced()) {
+		loaded.loadEntryLocked(stored)
+	}
 	for name, file := range disk.files.Range {
 		if data := (modelFile{file.(*memoryFile), disk}).readSynced(); len(data) > 0 {
 			addBlobCopyLocked(loaded, name.(blobName), data)
@@ -139,7 +177,7 @@ func copyDisk(d *Directory, phase recoveryPhase) *Directory {
 func addBlobCopyLocked(d *Directory, name blobName, data []byte) {
 	getBlobFiles(d).Store(name, &memoryFile{data: data})
 	e := d.ensureEntryLocked(name.key)
-	e.addBlob(name.id, &storedBlob{size: int64(len(data)), isConfirmed: true})
+	e.addBlob(name.id, newSyncedBlob(int64(len(data))))
 	d.updateExpiryLocked(e)
 }
 
@@ -148,11 +186,7 @@ func freezeDisk(d *Directory) *Directory {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	frozen := &modelDisk{}
-	frozen.log = modelLogFile{modelFile{&memoryFile{}, frozen}}
-	for key := range d.entries {
-		_, _ = frozen.log.Write(encodeEntries(d.buildStoredEntryLocked(key))) // Memory does not fail.
-	}
-	frozen.log.markSynced(frozen.log.getSize())
+	frozen.rewriteLogLocked(d)
 	for name, file := range getBlobFiles(d).Range {
 		data := modelFile{file.(*memoryFile), d.disk.(*modelDisk)}.readSynced()
 		copied := &memoryFile{data: data}

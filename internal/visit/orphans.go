@@ -28,10 +28,8 @@ func (e *entry) isInterruptedByRestart() bool {
 	return e.isInterrupted || e.keeperCount > 0 && e.record.hasBlobs()
 }
 
-// markLoadedOrphans takes each blob without a record for an orphan of the previous process.
-func (d *Directory) markLoadedOrphans() {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+// markLoadedOrphansLocked takes each blob without a record for an orphan of the previous process.
+func (d *Directory) markLoadedOrphansLocked() {
 	for _, e := range d.entries {
 		e.isInterrupted = e.isInterrupted || len(e.blobs) > 0 && !e.record.hasState()
 	}
@@ -39,7 +37,7 @@ func (d *Directory) markLoadedOrphans() {
 
 // orphanBlobLocked moves a blob from e to the orphans.
 func (d *Directory) orphanBlobLocked(e *entry, id uint64) {
-	added := &orphan{name: blobName{key: e.key, id: id}, size: e.blobs[id].size}
+	added := &orphan{name: blobName{key: e.key, id: id}, size: e.blobs[id].syncedSize}
 	delete(e.blobs, id)
 	d.usage.updateEntry(e)
 	added.timer = time.AfterFunc(config.VisitOutageLimit, func() {
@@ -81,7 +79,7 @@ func (d *Directory) isOverLimitLocked() bool {
 // adoptOrphanLocked returns the blob with id to e, if it is an orphan, and starts a repair.
 func (d *Directory) adoptOrphanLocked(e *entry, id uint64) {
 	if adopted := d.orphans.takeOrphan(blobName{key: e.key, id: id}); adopted != nil {
-		e.addBlob(id, &storedBlob{size: adopted.size, isConfirmed: true})
+		e.addBlob(id, newSyncedBlob(adopted.size))
 		e.isInterrupted = true // The keeper may still be cut off.
 		d.requestRepairLocked()
 	}

@@ -4,8 +4,6 @@ import (
 	"os"
 	"testing"
 
-	"go.etcd.io/bbolt"
-
 	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/base/testenv"
 )
@@ -23,13 +21,24 @@ func sendRequest(t *testing.T, d *Directory, next request) (answer view) {
 	return answer
 }
 
+// copyBetweenSaves copies the files of d from sourcePath, as a crash of its process would leave them.
+func copyBetweenSaves(t *testing.T, d *Directory, targetPath, sourcePath string) {
+	testenv.WaitUntil(t, "no save is in progress", func() bool {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		if !d.store.saveTime.IsZero() {
+			return false
+		}
+		testenv.RequireNoError(t, os.CopyFS(targetPath, os.DirFS(sourcePath)))
+		return true
+	})
+}
+
 func TestPromiseOutlivesItsConnectionAndItsOwner(t *testing.T) {
 	path, crashPath, first := t.TempDir(), t.TempDir(), NewDirectory(returnTTL)
 	closeStore := first.OpenStore(path)
 	sendRequest(t, first, request{Promise: ballot{Number: 2}})
-	first.mutex.Lock() // A save that has begun ends before this transaction starts.
-	testenv.RequireNoError(t, first.store.updateDatabase(func(*bbolt.Tx) error { return os.CopyFS(crashPath, os.DirFS(path)) }))
-	first.mutex.Unlock()
+	copyBetweenSaves(t, first, crashPath, path)
 	closeStore()
 	restarted, crashed := NewDirectory(returnTTL), NewDirectory(returnTTL)
 	defer restarted.OpenStore(path)()

@@ -48,6 +48,8 @@ func (r recovery) canVote(group ownerGroup) bool {
 type repairGreeting struct {
 	recovery
 	AwaitsCopies bool `json:"awaits_copies,omitempty"`
+	// HasFailedStore is set for an owner that is only a source of records and blobs.
+	HasFailedStore bool `json:"has_failed_store,omitempty"`
 }
 
 // repairRequest is one step of operationRepair, which has one of these fields.
@@ -74,16 +76,11 @@ type repairedEntry struct {
 }
 
 // IsRecovering reports whether the owner may lack records that it had before its start, or a blob a copy that it had.
+// That includes the time for which its store has failed.
 func (d *Directory) IsRecovering() bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return !d.recovery.isComplete() || d.awaitsCopies
-}
-
-func (d *Directory) hasAllRecords() bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.recovery.isComplete()
+	return !d.recovery.isComplete() || d.awaitsCopies || d.checkStoreLocked() != nil
 }
 
 // confirmCopies ignores a round of an earlier process, and one that has not reached all owners.
@@ -117,7 +114,7 @@ func (d *Directory) serveRepair(caller *call, epoch Epoch) error {
 	}
 	d.mutex.Lock()
 	d.endExpiredRecoveryLocked()
-	initial := repairGreeting{recovery: d.recovery, AwaitsCopies: d.awaitsCopies}
+	initial := repairGreeting{recovery: d.recovery, AwaitsCopies: d.awaitsCopies, HasFailedStore: d.checkStoreLocked() != nil}
 	d.mutex.Unlock()
 	err := caller.send(initial)
 	for err == nil {
@@ -162,7 +159,7 @@ func (d *Directory) fetchEntries(keys []Key) (fetched []repairedEntry) {
 }
 
 // mergeEntries takes a record even below the owner's promise. Members do not count that as an acceptance.
-// It returns after a sync, since the repair may then end.
+// It returns after a sync, since the repair may then end. If that fails, the store's next files have the entries.
 func (d *Directory) mergeEntries(merged []repairedEntry) {
 	for _, other := range merged {
 		d.updateEntry(other.Key, func(e *entry) {
@@ -188,7 +185,7 @@ func (d *Directory) mergeEntries(merged []repairedEntry) {
 	for _, other := range merged {
 		stored = append(stored, d.buildStoredEntryLocked(other.Key))
 	}
-	d.logEntriesLocked(stored...)
+	_ = d.logEntriesLocked(stored...) // No member gets an entry before logRecordLocked has succeeded.
 }
 
 func (d *Directory) finishRepair(result repairResult) {

@@ -2,195 +2,192 @@ package visit
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"sync"
 	"time"
 
-	"go.etcd.io/bbolt"
+	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/base/boltfile"
-	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/base/atomicfile"
+	"decoysplice/internal/base/filelock"
+	"decoysplice/internal/cluster/monitor"
 )
 
 const (
 	storeFileName = "visits.db"
-	// saveInterval spaces the transactions of a store, which may share its disk with the capture log.
-	saveInterval = 200 * time.Millisecond
-	// saveRetryInterval follows an error.
-	saveRetryInterval = 5 * time.Second
-	// renewalInterval is the period in which visits with connections get a new expiry time.
-	renewalInterval = 30 * time.Second
+	// hangTimeout is the duration of a save after which the disk counts as failed.
+	hangTimeout = 30 * time.Second
 )
 
-// storeVersion covers the database, the change log and the blobs. A database without one has
-// version 1, whose records are valid: one with a writer is dirty, and none has a log.
-const storeVersion = "2"
-
-var (
-	bucketName, formatBucketName = []byte("visits"), []byte("format")
-	versionKey, identityKey      = []byte("version"), []byte("identity")
-)
-
-var errDamagedEntry = errors.New("a record does not decode")
-
-// store lets a Directory outlive its process and a loss of power.
-// The directory's mutex guards changedKeys.
+// store lets a Directory outlive its process and a loss of power. An owner reports a record or
+// a promise only once the log has synced it, so one whose log fails is no part of a majority.
+// The directory's mutex guards all fields but log.
 type store struct {
-	database    *bbolt.DB
 	log         changeLog
 	changedKeys map[Key]struct{}
 	changed     signal
-	// identity is saved only while the owner lacks nothing.
-	identity string
-}
-
-type storedEntry struct {
-	Key        Key       `json:"key"`
-	Record     Record    `json:"record"`
-	Promise    ballot    `json:"promise,omitzero"`
-	ExpiryTime time.Time `json:"expiry_time"`
-	// DepartureTime is the time from which a raised return_ttl counts. Earlier builds omit it.
-	DepartureTime time.Time `json:"departure_time,omitzero"`
-	// IsInterrupted is the value of entry.isInterrupted after a restart.
-	IsInterrupted bool `json:"interrupted,omitempty"`
+	// isUnread is set until the files of the previous process are loaded. The owner answers nobody meanwhile.
+	isUnread bool
+	// failure is the first error since the files were last written anew.
+	failure error
+	// saveTime is zero unless a save is in progress.
+	saveTime time.Time
 }
 
 // OpenStore loads the visits that are saved in nodeDirectory, and saves all changes
-// there until closeStore is called. It must precede Join. If the file cannot be
-// used, the visits rely on their other owners after a restart.
+// there until closeStore is called. It must precede Join. After an error, which CheckStore
+// reports, the store tries again by itself.
 func (d *Directory) OpenStore(nodeDirectory string) (closeStore func()) {
-	path := filepath.Join(nodeDirectory, storeFileName)
-	if !isMissing(path) {
-		d.recovery.Phase = recoveryOutdated
-	}
-	err := d.loadBlobs(blobDirectory(filepath.Join(nodeDirectory, blobDirectoryName)))
-	if err == nil {
-		err = d.loadStore(path)
-	}
-	if boltfile.IsDamage(err) || errors.Is(err, errDamagedEntry) {
-		slog.Error("replacing a damaged store of visits", "path", path, "error", err)
-		if err = os.Rename(path, path+".damaged"); err == nil {
-			err = d.loadStore(path)
-		}
-	}
-	if err != nil {
-		slog.Error("visits are kept only in memory", "path", path, "error", err)
-		return func() {}
-	}
-	d.markLoadedOrphans()
+	disk := blobDirectory(filepath.Join(nodeDirectory, blobDirectoryName))
+	d.mutex.Lock()
+	d.disk, d.store = disk, &store{changedKeys: map[Key]struct{}{}, changed: make(signal, 1), isUnread: true}
+	d.mutex.Unlock()
+	s := &saver{directory: d, path: filepath.Join(nodeDirectory, storeFileName), disk: disk}
+	s.saveChanges(false)
 	ctx, cancel := context.WithCancel(context.Background())
-	var saver sync.WaitGroup
-	saver.Go(func() { d.saveChanges(ctx) })
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		s.run(ctx)
+	}()
 	return func() {
 		cancel()
-		saver.Wait()
+		<-done
 	}
 }
 
-func (d *Directory) loadBlobs(disk blobDirectory) error {
-	sizes, err := disk.listFiles()
+// CheckStore returns why the owner's files cannot be read or written.
+func (d *Directory) CheckStore() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.checkStoreLocked()
+}
+
+// RegisterReadinessCheck makes CheckStore decide on the readiness of a node while isOwner reports true.
+func (d *Directory) RegisterReadinessCheck(registry *monitor.Monitor, isOwner func() bool) {
+	registry.AddReadinessCheck(func() error {
+		if !isOwner() {
+			return nil
+		}
+		return d.CheckStore()
+	})
+}
+
+func (d *Directory) checkStoreLocked() error {
+	switch s := d.store; {
+	case s == nil:
+		return nil
+	case s.failure != nil:
+		return fmt.Errorf("the store of visits has failed: %w", s.failure)
+	case !s.saveTime.IsZero() && time.Since(s.saveTime) > hangTimeout:
+		return fmt.Errorf("the store of visits has not completed a write for %s", hangTimeout)
+	}
+	return nil
+}
+
+// setFailureLocked follows each failed write or sync, and with nil the end of a failure. Both start a repair,
+// which copies the owner's blobs to others, or gives the owner what it has missed.
+func (d *Directory) setFailureLocked(err error) {
+	if d.store == nil || (err == nil) == (d.store.failure == nil) {
+		return
+	}
+	if d.store.failure = err; err != nil {
+		slog.Error("the store of visits has failed", "error", err)
+	} else {
+		slog.Info("the store of visits works again")
+	}
+	d.store.changed.notify()
+	d.requestRepairLocked()
+}
+
+// reportFailure returns err, which is the result of a write or sync of a blob.
+func (d *Directory) reportFailure(err error) error {
+	if err != nil {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.setFailureLocked(err)
+	}
+	return err
+}
+
+// isStoreUnread reports whether the owner has a store, but does not know its content.
+func (d *Directory) isStoreUnread() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.store != nil && d.store.isUnread
+}
+
+// lockBlobDirectory creates the directory if necessary, and keeps other processes from using the store.
+func lockBlobDirectory(disk blobDirectory) (*os.File, error) {
+	if err := atomicfile.CreateDirectories(string(disk), 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := os.Open(string(disk))
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s, which another node may have as its directory: %w", filepath.Dir(string(disk)), err), lock.Close())
+	}
+	return lock, nil
+}
+
+// loadFiles changes nothing unless it succeeds.
+func (s *saver) loadFiles() error {
+	lock, err := lockBlobDirectory(s.disk)
 	if err != nil {
 		return err
 	}
+	sizes, blobsErr := s.disk.listFiles()
+	logged, logErr := readLogFiles(s.path)
+	content, err := readDatabase(s.path)
+	if s.isDamaged = isDamage(err); s.isDamaged {
+		slog.Error("replacing a damaged store of visits", "path", s.path, "error", err)
+		content.identity, err = "", nil
+	}
+	if err = errors.Join(err, blobsErr, logErr); err != nil {
+		filelock.Release(lock)
+		return err
+	}
+	phase := recoveryOutdated
+	if isMissing(s.path) {
+		phase = recoveryBlank
+	} else if content.identity != "" && content.identity == readIdentity(s.path+identitySuffix) {
+		phase = recoveryIntact
+	}
+	s.lock = lock
+	s.directory.loadState(phase, sizes, append(content.entries, logged...))
+	return nil
+}
+
+func (d *Directory) loadState(phase recoveryPhase, blobSizes map[blobName]int64, entries []storedEntry) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.disk = disk
-	for name, size := range sizes {
+	for name, size := range blobSizes {
 		e := d.ensureEntryLocked(name.key)
-		e.addBlob(name.id, &storedBlob{size: size, isConfirmed: true})
+		e.addBlob(name.id, newSyncedBlob(size))
 		d.updateExpiryLocked(e)
 	}
-	d.usage.capacity = disk.measureCapacity(d.usage.totalBytes)
-	return nil
+	for _, stored := range entries {
+		d.loadEntryLocked(stored)
+	}
+	d.markLoadedOrphansLocked()
+	d.recovery.Phase, d.startTime, d.store.isUnread = phase, time.Now(), false
+	d.usage.capacity = d.disk.measureCapacity(d.usage.totalBytes)
 }
 
-func (s *store) updateDatabase(change func(*bbolt.Tx) error) error {
-	return boltfile.Update(s.database, change)
-}
-
-func (d *Directory) loadStore(path string) error {
-	database, err := boltfile.Open(path, bbolt.Options{Timeout: time.Second})
-	if err != nil {
-		return err
-	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.store = &store{database: database, changedKeys: map[Key]struct{}{}, changed: make(signal, 1)}
-	var isIntact, isDamaged bool
-	err = d.store.updateDatabase(func(transaction *bbolt.Tx) (err error) {
-		if err := checkStoreVersion(transaction); err != nil {
-			return err
-		}
-		saved := string(transaction.Bucket(formatBucketName).Get(identityKey))
-		isIntact = saved != "" && saved == readIdentity(path+identitySuffix)
-		if d.store.identity, err = renewIdentity(path + identitySuffix); err != nil {
-			return err
-		}
-		if err := d.store.saveIdentity(transaction, isIntact); err != nil {
-			return err
-		}
-		bucket, err := transaction.CreateBucketIfNotExists(bucketName)
-		if err != nil {
-			return err
-		}
-		return bucket.ForEach(func(_, encoded []byte) error {
-			var stored storedEntry
-			if err := json.Unmarshal(encoded, &stored); err != nil {
-				isDamaged = true
-			} else {
-				d.loadEntryLocked(stored)
-			}
-			return nil
-		})
-	})
-	if err == nil && isDamaged {
-		err = errDamagedEntry
-	}
-	if err == nil {
-		err = d.store.log.open(path, d.loadEntryLocked)
-	}
-	if err != nil {
-		d.store = nil
-		return errors.Join(err, database.Close())
-	}
-	if isIntact {
-		d.recovery.Phase = recoveryIntact
-	}
-	return nil
-}
-
-func (s *store) saveIdentity(transaction *bbolt.Tx, isComplete bool) error {
-	if !isComplete {
-		return nil
-	}
-	return transaction.Bucket(formatBucketName).Put(identityKey, []byte(s.identity))
-}
-
-func checkStoreVersion(transaction *bbolt.Tx) error {
-	format, err := transaction.CreateBucketIfNotExists(formatBucketName)
-	if err != nil {
-		return err
-	}
-	if version := format.Get(versionKey); version != nil && string(version) != "1" && string(version) != storeVersion {
-		return fmt.Errorf("the format version is %q, expected %q", version, storeVersion)
-	}
-	return format.Put(versionKey, []byte(storeVersion))
-}
-
+// loadEntryLocked leaves the entry to be logged again, since the previous process may have failed to sync it.
 func (d *Directory) loadEntryLocked(stored storedEntry) {
 	e := d.ensureEntryLocked(stored.Key)
 	if stored.Record.Ballot.isAbove(e.record.Ballot) {
-		e.record, e.loggedBallot, e.copiedBallot = stored.Record, stored.Record.Ballot, stored.Record.Ballot
+		e.record, e.copiedBallot = stored.Record, stored.Record.Ballot
 		d.stopExpiryLocked(e)
 	}
 	e.promise = getHigherBallot(e.promise, getHigherBallot(stored.Promise, stored.Record.Ballot))
 	e.isInterrupted = e.isInterrupted || stored.IsInterrupted
-	d.store.markChanged(e.key)
 	d.usage.updateEntry(e)
 	if e.expiry != nil {
 		return
@@ -204,27 +201,31 @@ func (d *Directory) loadEntryLocked(stored storedEntry) {
 	}
 }
 
-// logRecordLocked precedes the report of e's record and promise to a member. It releases the mutex meanwhile.
-func (d *Directory) logRecordLocked(e *entry) {
+// logRecordLocked must succeed before e's record and promise are reported to a member. It releases the mutex meanwhile.
+func (d *Directory) logRecordLocked(e *entry) error {
 	if d.store == nil || !e.record.Ballot.isAbove(e.loggedBallot) && !e.promise.isAbove(e.loggedPromise) {
-		return
+		return nil
 	}
 	stored := storedEntry{Key: e.key, Record: e.record, Promise: e.promise, ExpiryTime: time.Now().Add(d.returnTTL), DepartureTime: time.Now()}
 	stored.IsInterrupted = e.isInterruptedByRestart()
-	d.logEntriesLocked(stored)
+	if err := d.logEntriesLocked(stored); err != nil {
+		return fmt.Errorf("store the visit: %w", err)
+	}
 	e.loggedBallot, e.loggedPromise = getHigherBallot(e.loggedBallot, stored.Record.Ballot), getHigherBallot(e.loggedPromise, stored.Promise)
+	return nil
 }
 
 // logEntriesLocked releases the mutex until entries are synced.
-func (d *Directory) logEntriesLocked(entries ...storedEntry) {
+func (d *Directory) logEntriesLocked(entries ...storedEntry) error {
 	if d.store == nil {
-		return
+		return nil
 	}
 	d.mutex.Unlock()
-	defer d.mutex.Lock()
-	if d.store.log.appendEntries(entries...) != nil { // saveChanges reports a disk that fails.
-		_ = os.Remove(d.store.database.Path() + identitySuffix) // An earlier failure may have removed it.
+	err := d.store.log.appendEntries(entries...)
+	if d.mutex.Lock(); err != nil {
+		d.setFailureLocked(err)
 	}
+	return err
 }
 
 // markChanged accepts a nil store.
@@ -234,70 +235,6 @@ func (s *store) markChanged(key Key) {
 	}
 	s.changedKeys[key] = struct{}{}
 	s.changed.notify()
-}
-
-func (d *Directory) saveChanges(ctx context.Context) {
-	defer d.store.database.Close()
-	defer func() { _ = d.store.log.close() }() // The database has its entries.
-	renewals := time.NewTicker(renewalInterval)
-	defer renewals.Stop()
-	for isRunning := true; isRunning; sleep.For(ctx, saveInterval) {
-		select {
-		case <-d.store.changed:
-		case <-renewals.C:
-			d.markKeptVisits()
-		case <-ctx.Done():
-			isRunning = false
-		}
-		d.updateCapacity()
-		isComplete := d.hasAllRecords() // The changes then include what a repair has brought.
-		savedLog, changes := d.store.log.rotate(), d.takeChanges()
-		if len(changes) == 0 {
-			continue
-		}
-		err := d.store.updateDatabase(func(transaction *bbolt.Tx) error {
-			return errors.Join(writeEntries(transaction.Bucket(bucketName), changes), d.store.saveIdentity(transaction, isComplete))
-		})
-		if err == nil {
-			err = savedLog.Truncate(0)
-		}
-		if err != nil {
-			slog.Error("changed visits were not saved", "path", d.store.database.Path(), "error", err)
-			d.restoreChanges(changes)
-			sleep.For(ctx, saveRetryInterval)
-		}
-	}
-}
-
-func (d *Directory) updateCapacity() {
-	d.mutex.Lock()
-	usedBytes := d.usage.totalBytes + d.orphans.totalBytes
-	d.mutex.Unlock()
-	capacity := d.disk.measureCapacity(usedBytes)
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.usage.capacity = capacity
-	d.trimOrphansLocked(d.isOverLimitLocked)
-}
-
-func (d *Directory) markKeptVisits() {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for key, e := range d.entries {
-		if e.keeperCount > 0 && e.record.hasState() {
-			d.store.markChanged(key)
-		}
-	}
-}
-
-func (d *Directory) takeChanges() (changes []storedEntry) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for key := range d.store.changedKeys {
-		changes = append(changes, d.buildStoredEntryLocked(key))
-	}
-	clear(d.store.changedKeys)
-	return changes
 }
 
 // buildStoredEntryLocked returns an entry without a promise for a visit that has ended.
@@ -316,25 +253,4 @@ func (d *Directory) buildStoredEntryLocked(key Key) storedEntry {
 	}
 	stored.IsInterrupted = e.isInterruptedByRestart()
 	return stored
-}
-
-func (d *Directory) restoreChanges(changes []storedEntry) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for _, stored := range changes {
-		d.store.markChanged(stored.Key)
-	}
-}
-
-func writeEntries(bucket *bbolt.Bucket, changes []storedEntry) (err error) {
-	for _, stored := range changes {
-		name := fmt.Append(nil, stored.Key)
-		if stored.Promise == (ballot{}) {
-			err = errors.Join(err, bucket.Delete(name))
-			continue
-		}
-		encoded, encodeErr := json.Marshal(stored)
-		err = errors.Join(err, encodeErr, bucket.Put(name, encoded))
-	}
-	return err
 }

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"decoysplice/internal/base/atomicfile"
 	"decoysplice/internal/base/testenv"
 )
 
@@ -38,9 +39,7 @@ func TestConfirmedChangeSurvivesAPowerLossOfAllOwners(t *testing.T) {
 				defer d.OpenStore(path)()
 				syncedPaths[name] = t.TempDir()
 				d.store.log.mutex.Lock()
-				for index, file := range d.store.log.files {
-					d.store.log.files[index] = copiedFile{file.(*os.File), syncedPaths[name]}
-				}
+				d.store.log.current.file = copiedFile{d.store.log.current.file.(atomicfile.LinkedFile).File, syncedPaths[name]}
 				d.store.log.mutex.Unlock()
 			}
 			c.publishSlot(1)
@@ -65,23 +64,29 @@ func TestDamagedStoreIsReplaced(t *testing.T) {
 				testenv.RequireNoError(t, os.Truncate(path, 1<<20))
 			}
 			restarted := NewDirectory(returnTTL)
-			if restarted.OpenStore(directory)(); restarted.store == nil {
+			if restarted.OpenStore(directory)(); restarted.CheckStore() != nil {
 				t.Errorf("a store with %d intact bytes was not replaced", size)
 			}
 		}
 	}
 }
 
+func editDatabase(t *testing.T, nodeDirectory string, change func(*bbolt.Tx) error) {
+	database, err := bbolt.Open(filepath.Join(nodeDirectory, storeFileName), 0o600, nil)
+	testenv.RequireNoError(t, err)
+	defer database.Close()
+	testenv.RequireNoError(t, database.Update(change))
+}
+
 func TestStoreWithARecordThatDoesNotDecodeIsReplaced(t *testing.T) {
 	for _, record := range []string{`{"key":`, `{"key":7}`, `{"key":{"Source":"198.18"}}`} {
-		directory, d := t.TempDir(), NewDirectory(returnTTL)
-		closeStore := d.OpenStore(directory)
-		testenv.RequireNoError(t, d.store.updateDatabase(func(transaction *bbolt.Tx) error {
+		directory := t.TempDir()
+		NewDirectory(returnTTL).OpenStore(directory)()
+		editDatabase(t, directory, func(transaction *bbolt.Tx) error {
 			return transaction.Bucket(bucketName).Put([]byte("key"), []byte(record))
-		}))
-		closeStore()
+		})
 		restarted := NewDirectory(returnTTL)
-		if restarted.OpenStore(directory)(); restarted.store == nil {
+		if restarted.OpenStore(directory)(); restarted.CheckStore() != nil || isMissing(filepath.Join(directory, storeFileName+".damaged")) {
 			t.Errorf("a store with the record %s was not replaced", record)
 		}
 	}
@@ -89,28 +94,24 @@ func TestStoreWithARecordThatDoesNotDecodeIsReplaced(t *testing.T) {
 
 func TestStoreOpensWithoutAVersionAndRefusesALaterOne(t *testing.T) {
 	path := t.TempDir()
-	updateDatabase := func(change func(*bbolt.Tx) error) {
-		database, err := bbolt.Open(filepath.Join(path, storeFileName), 0o600, nil)
-		testenv.RequireNoError(t, err)
-		defer database.Close()
-		testenv.RequireNoError(t, database.Update(change))
-	}
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(1)
 		closeStore := c.directories["agent-0"].OpenStore(path)
 		c.publishSlot(1)
 		closeStore()
-		updateDatabase(func(transaction *bbolt.Tx) error { return transaction.DeleteBucket(formatBucketName) })
+		editDatabase(t, path, func(transaction *bbolt.Tx) error { return transaction.DeleteBucket(formatBucketName) })
 		restarted := NewDirectory(returnTTL)
 		defer restarted.OpenStore(path)()
 		c.replaceAgent("agent-0", restarted)
 		c.expectSlot(t, 1, testSlot)
 	})
-	updateDatabase(func(transaction *bbolt.Tx) error {
+	editDatabase(t, path, func(transaction *bbolt.Tx) error {
 		return transaction.Bucket(formatBucketName).Put(versionKey, []byte("3"))
 	})
-	if NewDirectory(returnTTL).loadStore(filepath.Join(path, storeFileName)) == nil {
-		t.Error("a store of version 3 was loaded")
+	d := NewDirectory(returnTTL)
+	defer d.OpenStore(path)()
+	if _, err := d.Join(newBinding(0)).Read(); err == nil || d.CheckStore() == nil {
+		t.Error("an owner with a store of version 3 answers or is ready")
 	}
 }
 
@@ -120,9 +121,12 @@ func TestStoreClosesAfterDamageToItsOpenFile(t *testing.T) {
 	path := filepath.Join(directory, storeFileName)
 	testenv.RequireNoError(t, os.Truncate(path, int64(2*os.Getpagesize())))
 	testenv.RequireNoError(t, os.Truncate(path, 1<<20))
-	if d.store.updateDatabase(checkStoreVersion) == nil {
-		t.Fatal("a damaged file accepted a commit")
-	}
+	sendRequest(t, d, request{Promise: ballot{Number: 2}})
+	testenv.WaitUntil(t, "a transaction has failed", func() bool {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		return d.watch.repairRequestCount > 0
+	})
 	var isClosed atomic.Bool
 	go func() {
 		closeStore()

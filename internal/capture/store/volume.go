@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -10,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/base/atomicfile"
 	"decoysplice/internal/base/failpoint"
 )
 
@@ -54,7 +54,7 @@ func OpenVolume(path string) Volume {
 
 func (v directoryVolume) Create(name string) (File, error) {
 	file, err := os.OpenFile(filepath.Join(v.path, name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	return dataFile{file}, err
+	return atomicfile.LinkedFile{File: file}, err
 }
 
 func (v directoryVolume) Sync(name string) error {
@@ -82,21 +82,6 @@ func (v directoryVolume) GetSpace() (free, total int64, err error) {
 		return 3 << 20, 200 << 20, nil
 	}
 	return int64(status.Bavail) * status.Frsize, int64(status.Blocks) * status.Frsize, nil
-}
-
-type dataFile struct{ *os.File }
-
-// Sync uses fdatasync, which needs no journal commit after an overwrite.
-func (f dataFile) Sync() error {
-	if err := unix.Fdatasync(int(f.Fd())); err != nil {
-		return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
-	}
-	// Unlike fstat, this reads no timestamp, which would make the next write update the inode.
-	var status unix.Statx_t
-	if err := unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_NLINK, &status); err != nil || status.Nlink == 0 {
-		return &fs.PathError{Op: "statx", Path: f.Name(), Err: cmp.Or(err, fs.ErrNotExist)}
-	}
-	return nil
 }
 
 func writeFile(volume Volume, name string, data []byte) error {

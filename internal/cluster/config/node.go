@@ -114,10 +114,14 @@ func listNodes[T any, P section[T]](entries []T) []Node {
 type nodeRegistry struct {
 	names     map[string]bool
 	addresses map[netip.AddrPort]string
+	// storeOwners has the nodes that keep a store of visits in their directory.
+	storeOwners map[machineDirectory]string
 }
 
+type machineDirectory struct{ machine, directory string }
+
 func (d *Deployment) validateNodes(v validator) {
-	registry := nodeRegistry{names: map[string]bool{}, addresses: map[netip.AddrPort]string{}}
+	registry := nodeRegistry{names: map[string]bool{}, addresses: map[netip.AddrPort]string{}, storeOwners: map[machineDirectory]string{}}
 	validateSection(v, registry, "controllers", pki.RoleController, d.Controllers)
 	validateSection(v, registry, "switches", pki.RoleSwitch, d.Switches)
 	validateSection(v, registry, "proxies", pki.RoleProxy, d.Proxies)
@@ -183,6 +187,13 @@ func (r nodeRegistry) validateNode(v validator, node *Node) {
 	node.Machine = cmp.Or(node.Machine, ip.String())
 	node.Directory = cmp.Or(node.Directory, filepath.Join("data", node.Name))
 	v.resolvePaths(&node.Directory)
+	if node.Role != pki.RoleCapture && node.Role != pki.RoleIndexer {
+		key := machineDirectory{machine: node.Machine, directory: filepath.Clean(node.Directory)}
+		if owner, found := r.storeOwners[key]; found && owner != node.Name {
+			v.selectPath("directory").reportf("directory %s of machine %q is already used by node %q", node.Directory, node.Machine, owner)
+		}
+		r.storeOwners[key] = node.Name
+	}
 }
 
 func (r nodeRegistry) reserveAddress(v validator, address netip.AddrPort, name string) {

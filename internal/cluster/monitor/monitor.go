@@ -7,6 +7,7 @@ package monitor
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,6 +23,9 @@ const namePrefix = "decoysplice_"
 type Monitor struct {
 	registry       *prometheus.Registry
 	readinessCheck atomic.Pointer[func() error]
+	// mutex guards addedChecks.
+	mutex       sync.Mutex
+	addedChecks []func() error
 }
 
 // New returns a monitor with the metrics of the process. It is not ready.
@@ -39,7 +43,23 @@ func New() *Monitor {
 // SetReadinessCheck sets the function that says why the node is not ready.
 func (m *Monitor) SetReadinessCheck(check func() error) { m.readinessCheck.Store(&check) }
 
-func (m *Monitor) checkReadiness() error { return (*m.readinessCheck.Load())() }
+// AddReadinessCheck adds a check that must pass beside that of SetReadinessCheck.
+func (m *Monitor) AddReadinessCheck(check func() error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.addedChecks = append(m.addedChecks, check)
+}
+
+func (m *Monitor) checkReadiness() error {
+	m.mutex.Lock()
+	checks := m.addedChecks
+	m.mutex.Unlock()
+	err := (*m.readinessCheck.Load())()
+	for _, check := range checks {
+		err = errors.Join(err, check())
+	}
+	return err
+}
 
 // AddGauge adds a gauge that calls getValue at each scrape.
 func (m *Monitor) AddGauge(name, help string, getValue func() float64) {

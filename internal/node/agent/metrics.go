@@ -54,6 +54,7 @@ func (a *Agent) RegisterMetrics(m *monitor.Monitor) {
 	addHostValue("host_command_seconds", "Recent time of a short command on the virtual machine.", func(host *hostState) float64 { return host.speed.CommandTime.Seconds() })
 	m.AddGauge("visits_owned", "Visits of which the agent is an owner.", func() float64 { return float64(a.visits.CountVisits()) })
 	a.visits.RegisterMetrics(m, func() bool { return true })
+	m.AddReadinessCheck(a.visits.CheckStore)
 	m.SetReadinessCheck(l.checkHosts)
 }
 

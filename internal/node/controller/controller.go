@@ -92,10 +92,12 @@ func (c *controller) run(ctx context.Context, metrics *monitor.Monitor) error {
 	mux := http.NewServeMux()
 	c.visits = visit.NewDirectory(deployment.ReturnTTL)
 	defer c.visits.OpenStore(node.Directory)()
-	c.visits.RegisterMetrics(metrics, func() bool {
+	isWitness := func() bool {
 		current := c.store.Load()
 		return current != nil && current.getSnapshot().deployment.IsWitness(node.Name)
-	})
+	}
+	c.visits.RegisterMetrics(metrics, isWitness)
+	c.visits.RegisterReadinessCheck(metrics, isWitness)
 	witness.Handle(ctx, mux, c.visits)
 	requestAdmission.Handle(mux, c.admitPeer)
 	getDiskState.Handle(mux, c.readDiskState)
