@@ -63,6 +63,14 @@ func TestPackageHasWorkingExecutableAndRestrictedUnits(t *testing.T) {
 		t.Error("the agent's unit does not permit setns for its decoy namespace")
 	}
 
+	// The limit on starts also applies to a dependency that runs at each restart.
+	if output := runProgram(t, "sh", "-c", `grep -Lx StartLimitIntervalSec=0 "$0"/decoysplice-*@.service; true`, root+"/usr/lib/systemd/system"); output != "" {
+		t.Errorf("systemd would stop restarting %s", output)
+	}
+	if settings := runProgram(t, "env", "SYSTEMD_LOG_LEVEL=debug", "systemd-analyze", "verify", "--man=no", "--root", root, "decoysplice-indexer@node-1.service"); !strings.Contains(settings, "Slice: system.slice\n") {
+		t.Error("the indexer's weights apply only against other indexers, expected its unit in system.slice")
+	}
+
 	// Drop-ins apply in the order of their names, whichever directory they are in.
 	runProgram(t, "install", "-D", "-m", "644", "-t", root+"/etc/systemd/system/decoysplice-agent@.service.d", root+"/usr/share/doc/decoysplice/examples/vm/agent-qemu.conf")
 	settings := runProgram(t, "env", "SYSTEMD_LOG_LEVEL=debug", "systemd-analyze", "verify", "--man=no", "--root", root, "decoysplice-agent@node-1.service")
