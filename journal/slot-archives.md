@@ -105,7 +105,7 @@ A slot with any of these stays in memory until no other can yield, or its host s
 That applies `/etc/hostname` and the server's configuration, and starts enabled units, `/etc/rc.local` and `@reboot` jobs. Settings in memory revert, and a sequence skips its cached values.
 A server that the visit has broken stays down. So does one that would lack the rows of a `MEMORY` or unlogged table after it was killed.
 
-If the host's process crashes, each sandbox shuts down in the same way and waits for `return_ttl`. The next process saves them before it serves.
+If the host's process crashes, each sandbox shuts down in the same way and waits for `return_ttl`. The next process saves them in the background. A login waits for that during the first 45 s.
 A controller's memory is written to the directory before each reply. A unit of your own needs `KillMode=process`.
 
 A whole machine is never saved.

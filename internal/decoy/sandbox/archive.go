@@ -91,6 +91,11 @@ func (c *controlConn) saveFiles(ctx context.Context, request control.Request, ar
 	})
 	_, err = c.call(ctx, request, int(writer.Fd()))
 	writer.Close()
+	if _, isFromGuest := errors.AsType[requestError](err); err != nil && !isFromGuest {
+		reader.Close() // A guest that has not answered may never close its copy of writer.
+		_ = copying.Wait()
+		return err
+	}
 	return cmp.Or(copying.Wait(), err)
 }
 

@@ -144,7 +144,8 @@ func (c *channel) startProcess(request protocol.Message, lastPID int) (err error
 }
 
 func (c *channel) sendLoginMessage() error {
-	reply, err := c.session.sandbox.call(c.session.sandbox.ctx, &control.ReadLoginMessage{}, 0)
+	kernel := c.session.sandbox.interceptor.GetShownKernel()
+	reply, err := c.session.sandbox.call(c.session.sandbox.ctx, &control.ReadLoginMessage{KernelRelease: kernel.Release, KernelVersion: kernel.Version}, 0)
 	if err != nil {
 		return err
 	}

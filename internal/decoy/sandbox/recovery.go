@@ -40,6 +40,15 @@ type Orphan struct{ control *controlConn }
 // NewOrphan takes ownership of socket, a connection to the listener of EnableRecovery.
 func NewOrphan(socket *net.UnixConn) *Orphan { return &Orphan{&controlConn{socket: socket}} }
 
+// WaitForShutdown returns once the sandbox has ended its programs, and answers requests.
+func (o *Orphan) WaitForShutdown(ctx context.Context) error {
+	_, err := o.control.call(ctx, &control.RaiseLastPID{})
+	return err
+}
+
+// Detach leaves the sandbox to the next process.
+func (o *Orphan) Detach() { o.control.close() }
+
 // Save is Sandbox.Save.
 func (o *Orphan) Save(ctx context.Context, archive io.Writer) error {
 	return o.control.saveFiles(ctx, &control.Save{}, archive)

@@ -353,6 +353,7 @@ func (s *Sandbox) SetNextPID(pid int) error {
 // Dial connects to a server inside the sandbox. Both addresses of flow become
 // local there, so no packet leaves its loopback interface.
 func (s *Sandbox) Dial(ctx context.Context, flow control.Dial) (net.Conn, error) {
+	s.interceptor.PrepareGuestSocket()
 	reply, err := s.call(ctx, &flow, 1)
 	if err != nil {
 		return nil, err

@@ -52,9 +52,10 @@ type Host struct {
 	retainedSlots sync.Map
 	// returnTTL is the time.Duration of the latest link.FrameReturnTTL.
 	returnTTL atomic.Int64
-	// store is nil if the host suspends no slot. savedSlots holds its archives from New until Serve.
+	// store is nil if the host suspends no slot. savedSlots holds its archives from New until Serve, and orphans its running sandboxes.
 	store             *slotStore
 	savedSlots        map[string]archiveHeader
+	orphans           []*orphanedSlot
 	eventLimiter      *egress.Limiter
 	sinkholeDirectory string
 }
@@ -130,7 +131,7 @@ func (h *Host) openStore(directory string) (err error) {
 		h.savedSlots, err = h.store.loadHeaders()
 	}
 	if err == nil {
-		err = h.store.recoverSlots(h.savedSlots)
+		h.orphans, err = h.store.recoverSlots(h.savedSlots)
 	}
 	if err == nil {
 		err = h.store.removeOutdatedArchives(h.savedSlots)
@@ -182,6 +183,7 @@ func (h *Host) Serve(stopped context.Context, listener net.Listener) {
 		h.deliverReports()
 	})
 	h.retainSavedSlots(&workers)
+	h.retainOrphans(ctx, &workers)
 	workers.Go(func() { h.watchdog.checkSessions(ctx) })
 	link.Serve(ctx, listener, func(ctx context.Context, control *link.Control) link.Handler {
 		handler := &agentHandler{ctx: ctx, host: h, control: control, workers: &workers}

@@ -2,27 +2,21 @@ package decoyhost
 
 import (
 	"cmp"
-	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/base/exactjson"
 	"decoysplice/internal/decoy"
-	"decoysplice/internal/decoy/full"
-	"decoysplice/internal/decoy/sandbox"
 )
 
 const recordSuffix, socketSuffix = ".resident", ".socket"
@@ -196,79 +190,4 @@ func (s *suspendableSlot) closeResidentLocked() error {
 	err := errors.Join(s.resident.Close(), s.record.Swap(nil).Close())
 	s.resident = nil
 	return err
-}
-
-// recoverSlots turns the records of a crashed process into archives, which it adds to
-// headers.
-func (s *slotStore) recoverSlots(headers map[string]archiveHeader) error {
-	savedGenerations := listLatestGenerations(headers)
-	var mutex sync.Mutex
-	var recoveries errgroup.Group
-	recoveries.SetLimit(writerLimit)
-	entries, err := os.ReadDir(s.directory)
-	for _, entry := range entries {
-		suffix := filepath.Ext(entry.Name())
-		record := &recoveryRecord{pathPrefix: filepath.Join(s.directory, strings.TrimSuffix(entry.Name(), suffix))}
-		if suffix == recordSuffix || suffix == socketSuffix {
-			defer record.Close()
-		}
-		if suffix != recordSuffix {
-			continue
-		}
-		recoveries.Go(func() error {
-			path, err := s.recoverSlot(record, savedGenerations)
-			if err != nil {
-				slog.Warn("a visit's slot has ended with its host", "session", record.content.Header.Binding.SessionID, "reason", err)
-			} else if path != "" {
-				mutex.Lock()
-				defer mutex.Unlock()
-				headers[path] = record.content.Header
-			}
-			return record.Close()
-		})
-	}
-	return errors.Join(err, recoveries.Wait())
-}
-
-func (s *slotStore) recoverSlot(record *recoveryRecord, savedGenerations map[uint64]uint64) (path string, err error) {
-	content := &record.content
-	bootID, bootErr := readBootID()
-	encoded, err := os.ReadFile(record.pathPrefix + recordSuffix)
-	if err := cmp.Or(bootErr, err, exactjson.Unmarshal(encoded, content)); err != nil {
-		return "", err
-	}
-	if content.Header.Version != archiveVersion {
-		return "", fmt.Errorf("the record has version %d, expected %d", content.Header.Version, archiveVersion)
-	}
-	if content.BootID != string(bootID) {
-		return "", errors.New("the machine has been rebooted")
-	}
-	if fileID, _ := readFileID(record.pathPrefix + recordSuffix); content.FileID != "" && content.FileID != fileID {
-		return "", errors.New("the record is a copy that was made during a connection")
-	}
-	isSaved := savedGenerations[content.Header.Description.ID] >= content.Header.Description.Generation // a record has at least 1
-	var orphan *sandbox.Orphan
-	if content.HasSocket {
-		err := record.useSocketAddress(func(address *net.UnixAddr) error {
-			socket, err := net.DialUnix(address.Net, nil, address)
-			orphan = sandbox.NewOrphan(socket)
-			return err
-		})
-		if err != nil && !isSaved {
-			return "", err
-		}
-		if err == nil {
-			defer orphan.Close()
-		}
-	}
-	if isSaved {
-		return "", nil
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), archiveTimeout)
-	defer cancel()
-	err = full.RecoverSlot(ctx, content.State, orphan, func(write func(io.Writer) error) (err error) {
-		path, err = s.writeArchive(content.Header, write)
-		return err
-	})
-	return path, err
 }

@@ -23,6 +23,9 @@ type resumption struct {
 // beginUse restores a suspended slot. After a success, the caller must call endUse. If the restore
 // takes longer than progressInterval, it returns an error of restoreQueue.waitForTurn.
 func (s *suspendableSlot) beginUse(ctx context.Context, binding protocol.Binding) (decoy.Slot, error) {
+	if err := s.orphan.waitUntilSaved(ctx); err != nil {
+		return nil, err
+	}
 	for {
 		if err := s.waitForResumption(ctx); err != nil {
 			return nil, err

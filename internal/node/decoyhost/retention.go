@@ -125,14 +125,29 @@ func (h *Host) retainSavedSlots(workers *sync.WaitGroup) {
 	for path, header := range h.savedSlots {
 		slot := h.newLeasedSlot(header, workers)
 		slot.archivePath = path
-		slot.isSuspended.Store(true)
-		h.retainSlot(slot)
-		slot.expiry = time.AfterFunc(slot.returnTTL, slot.release)
-		if slot.machine == nil { // its decoy has been removed
-			slot.release()
-		}
+		h.retainInheritedSlot(slot)
 	}
 	h.savedSlots = nil
+}
+
+// retainOrphans takes over the slots that the host's previous process has left running, and saves them in the background.
+func (h *Host) retainOrphans(ctx context.Context, workers *sync.WaitGroup) {
+	for _, orphan := range h.orphans {
+		slot := h.newLeasedSlot(orphan.record.content.Header, workers)
+		slot.orphan = orphan
+		h.retainInheritedSlot(slot)
+		workers.Go(func() { slot.saveOrphan(ctx) })
+	}
+	h.orphans = nil
+}
+
+func (h *Host) retainInheritedSlot(slot *leasedSlot) {
+	slot.isSuspended.Store(true)
+	h.retainSlot(slot)
+	slot.expiry = time.AfterFunc(slot.returnTTL, slot.release)
+	if slot.machine == nil { // its decoy has been removed
+		slot.release()
+	}
 }
 
 // saveRetainedSlots leaves the visits to the host's next process.

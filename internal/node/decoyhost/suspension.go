@@ -35,6 +35,8 @@ type suspendableSlot struct {
 	restores    *restoreQueue
 	// restoredBinding replaces that of header, if the slot was made from a snapshot.
 	restoredBinding atomic.Pointer[protocol.Binding]
+	// orphan is nil unless the slot was running when the previous process crashed.
+	orphan *orphanedSlot
 	// resumption is set from the start of a restore until a session has taken its result.
 	resumption atomic.Pointer[resumption]
 	// urgentCount counts the callers that wait in lockUrgently.

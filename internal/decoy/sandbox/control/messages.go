@@ -209,7 +209,7 @@ func (r *CompleteReboot) listFields() (requestCode, []any) {
 
 // SetRecovery carries a listening socket, unless it changes only the timeouts. If the control socket
 // closes, the guest performs ShutDown, and waits up to WaitTimeout nanoseconds for a connection that
-// replaces it. That can be from a later build, so the codes of this request and of Save are fixed.
+// replaces it. That can be from a later build, so the codes of this request, of RaiseLastPID and of Save are fixed.
 type SetRecovery struct {
 	ExitTimeout, WaitTimeout int
 	// Dump precedes that ShutDown if it has Arguments, and gets DumpTimeout nanoseconds. Only those, Environment and Account apply.
@@ -254,10 +254,12 @@ type EnsureAccount struct{ Name string }
 
 func (r *EnsureAccount) listFields() (requestCode, []any) { return codeEnsureAccount, []any{&r.Name} }
 
-// ReadLoginMessage is answered with Reply.Text.
-type ReadLoginMessage struct{}
+// ReadLoginMessage is answered with Reply.Text. Empty fields stand for those of the real kernel.
+type ReadLoginMessage struct{ KernelRelease, KernelVersion string }
 
-func (*ReadLoginMessage) listFields() (requestCode, []any) { return codeReadLoginMessage, nil }
+func (r *ReadLoginMessage) listFields() (requestCode, []any) {
+	return codeReadLoginMessage, []any{&r.KernelRelease, &r.KernelVersion}
+}
 
 // OpenTerminal is answered with the non-blocking master and the slave of a pty,
 // and with Reply.TerminalIndex.

@@ -133,7 +133,7 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 	case *control.EnsureAccount:
 		reply.Account, err = g.ensureAccount(request.Name)
 	case *control.ReadLoginMessage:
-		reply.Text = buildLoginMessage()
+		reply.Text = buildLoginMessage(request)
 	case *control.OpenTerminal:
 		return g.openTerminal(request.UID)
 	case *control.Start:

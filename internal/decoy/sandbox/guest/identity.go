@@ -65,7 +65,7 @@ func (g *guest) createFiles(files []control.File) error {
 		var err error
 		switch mode := uint32(file.Mode); mode & unix.S_IFMT {
 		case unix.S_IFDIR:
-			err = unix.Mkdirat(directory, path, mode&^unix.S_IFMT)
+			err = createDirectoryUnintercepted(directory, path, mode&^unix.S_IFMT)
 		case unix.S_IFLNK:
 			err = unix.Symlinkat(file.Content, directory, path)
 		default:
@@ -77,6 +77,18 @@ func (g *guest) createFiles(files []control.File) error {
 		if err != nil && !errors.Is(err, unix.EEXIST) {
 			return fmt.Errorf("create %s: %w", file.Path, err)
 		}
+	}
+	return nil
+}
+
+// createDirectoryUnintercepted is unix.Mkdirat with exemptionMark.
+func createDirectoryUnintercepted(parent int, path string, mode uint32) error {
+	name, err := unix.BytePtrFromString(path)
+	if err != nil {
+		return err
+	}
+	if _, _, errno := unix.Syscall6(unix.SYS_MKDIRAT, uintptr(parent), uintptr(unsafe.Pointer(name)), uintptr(mode), exemptionMark, 0, 0); errno != 0 {
+		return errno
 	}
 	return nil
 }
@@ -108,7 +120,7 @@ func setFileTime(directory int, path string, unixSeconds int64) error {
 
 func getSystemName() *unix.Utsname {
 	var name unix.Utsname
-	_ = unix.Uname(&name) // fails only for an invalid address
+	_, _, _ = unix.RawSyscall6(unix.SYS_UNAME, uintptr(unsafe.Pointer(&name)), 0, 0, exemptionMark, 0, 0) // fails only for an invalid address
 	return &name
 }
 

@@ -66,11 +66,14 @@ func listGroupIDs(account control.Account) []uint32 {
 }
 
 // buildLoginMessage returns what pam_motd prints on Debian.
-func buildLoginMessage() string {
+func buildLoginMessage(request *control.ReadLoginMessage) string {
 	name := getSystemName()
 	var words []string
 	for _, field := range [][]byte{name.Sysname[:], name.Nodename[:], name.Release[:], name.Version[:], name.Machine[:]} {
 		words = append(words, unix.ByteSliceToString(field))
+	}
+	if request.KernelRelease != "" {
+		words[2], words[3] = request.KernelRelease, request.KernelVersion
 	}
 	return strings.Join(words, " ") + "\n" + readUntrusted("/etc/motd")
 }

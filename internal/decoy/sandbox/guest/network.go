@@ -19,7 +19,7 @@ const loopbackIndex = 1
 // sendRouteRequest sends one rtnetlink message and waits for its acknowledgment.
 // A netlink library would add package net to the start of every guest.
 func sendRouteRequest(messageType, flags uint16, body []byte) error {
-	socket, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
+	socket, err := openSocketUnintercepted(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
 	if err != nil {
 		return os.NewSyscallError("socket", err)
 	}
@@ -96,7 +96,7 @@ func dialFlow(flow control.Dial) (control.Reply, error) {
 func connectSocket(flow control.Dial) (_ int, err error) {
 	_, source := convertAddress(flow.Source)
 	family, _ := convertAddress(flow.Target)
-	socket, err := unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	socket, err := openSocketUnintercepted(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return -1, err
 	}

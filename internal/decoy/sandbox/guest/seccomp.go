@@ -36,9 +36,19 @@ var deniedSystemCalls = []struct {
 // namespace confines. AF_VSOCK, for one, would reach the hypervisor.
 var interceptedSocketFamilies = []uint32{unix.AF_INET, unix.AF_INET6, unix.AF_NETLINK, unix.AF_PACKET}
 
-// exemptionMark, as an additional argument, spares sethostname, connect and ioctl the
-// interception. The kernel still checks the caller's capabilities.
+// exemptionMark, as an additional argument, spares a few calls the interception. The kernel still checks the caller's
+// capabilities. The guest must pass it in each of its own calls that the filter matches: it holds a copy of the
+// listener, so after a crash of the machine such a call would never return.
 const exemptionMark = 0x686f7374
+
+// openSocketUnintercepted is unix.Socket with exemptionMark.
+func openSocketUnintercepted(family, socketType, protocol int) (int, error) {
+	socket, _, errno := unix.RawSyscall6(unix.SYS_SOCKET, uintptr(family), uintptr(socketType), uintptr(protocol), exemptionMark, 0, 0)
+	if errno != 0 {
+		return -1, errno
+	}
+	return int(socket), nil
+}
 
 // GetPipeCapacity returns the kernel's default, which programs cannot exceed.
 func GetPipeCapacity() uint64 { return 16 * uint64(os.Getpagesize()) }
@@ -138,6 +148,10 @@ func buildSeccompFilter(architecture, interceptAction uint32, ownsKernel bool) [
 		logAction = deny(unix.EPERM)
 	}
 	filter = append(filter, jump(unix.BPF_JEQ, unix.SYS_SYSLOG, 0, 1), logAction)
+	for _, number := range []uint32{unix.SYS_CONNECT, unix.SYS_IOCTL, unix.SYS_MKDIRAT, unix.SYS_UNAME} {
+		filter = append(filter, jump(unix.BPF_JEQ, number, 0, 4),
+			load(firstArgumentOffset+3*argumentSize), jump(unix.BPF_JEQ, exemptionMark, 0, 1), allow, load(numberOffset))
+	}
 	for _, number := range []uint32{unix.SYS_MQ_OPEN, unix.SYS_MSGGET, unix.SYS_SEMGET, unix.SYS_SHMGET, unix.SYS_SCHED_GETAFFINITY, unix.SYS_UNAME} {
 		filter = append(filter, jump(unix.BPF_JEQ, number, 0, 1), intercept)
 	}
@@ -149,8 +163,6 @@ func buildSeccompFilter(architecture, interceptAction uint32, ownsKernel bool) [
 	// stat and ls ask for these two times only if they print or sort by them.
 	filter = append(filter, jump(unix.BPF_JEQ, unix.SYS_STATX, 0, 4),
 		load(firstArgumentOffset+3*argumentSize), jump(unix.BPF_JSET, unix.STATX_CTIME|unix.STATX_BTIME, 0, 1), intercept, allow)
-	filter = append(filter, jump(unix.BPF_JEQ, unix.SYS_CONNECT, 1, 0), jump(unix.BPF_JEQ, unix.SYS_IOCTL, 0, 4),
-		load(firstArgumentOffset+3*argumentSize), jump(unix.BPF_JEQ, exemptionMark, 0, 1), allow, load(numberOffset))
 	for _, call := range listInterceptedCalls(architecture) {
 		filter = append(filter, jump(unix.BPF_JEQ, call.number, 0, 4),
 			load(firstArgumentOffset+argumentSize*call.argumentIndex), jump(unix.BPF_JEQ, call.argument, 0, 1), intercept, load(numberOffset))
@@ -183,7 +195,8 @@ func buildSeccompFilter(architecture, interceptAction uint32, ownsKernel bool) [
 		load(numberOffset), jump(unix.BPF_JEQ, unix.SYS_SOCKET, 0, 3),
 		load(firstArgumentOffset+argumentSize), jump(unix.BPF_JEQ, unix.SOCK_STREAM, 0, 1), intercept, allow)
 	for _, family := range interceptedSocketFamilies {
-		filter = append(filter, jump(unix.BPF_JEQ, family, 0, 1), intercept)
+		filter = append(filter, jump(unix.BPF_JEQ, family, 0, 4),
+			load(firstArgumentOffset+3*argumentSize), jump(unix.BPF_JEQ, exemptionMark, 0, 1), allow, intercept)
 	}
 	return append(filter, deny(unix.EAFNOSUPPORT))
 }

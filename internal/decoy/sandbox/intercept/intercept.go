@@ -137,6 +137,13 @@ func (h *Handler) inspectCommand(command string) {
 	}
 }
 
+// PrepareGuestSocket precedes a request for which the guest opens sockets, since its calls are not intercepted.
+func (h *Handler) PrepareGuestSocket() {
+	h.hasLastingState.Store(true)
+	h.runOnce(&h.networkMutex, &h.hooks.PrepareNetwork)
+	h.PrepareListeners()
+}
+
 // PrepareListeners runs the hook of that name, unless it has run.
 func (h *Handler) PrepareListeners() { h.runOnce(&h.networkMutex, &h.hooks.PrepareListeners) }
 

@@ -21,6 +21,14 @@ func (h *Handler) SetKernel(kernel protocol.Kernel) {
 	h.systemName.Store(&shown)
 }
 
+// GetShownKernel returns the zero value while uname(2) shows the real kernel.
+func (h *Handler) GetShownKernel() (kernel protocol.Kernel) {
+	if name := h.systemName.Load(); name != nil {
+		kernel.Release, kernel.Version = unix.ByteSliceToString(name.Release[:]), unix.ByteSliceToString(name.Version[:])
+	}
+	return kernel
+}
+
 // NoteHostname must follow each change of the sandbox's host name.
 func (h *Handler) NoteHostname(name string) {
 	if previous := h.systemName.Load(); previous != nil {
