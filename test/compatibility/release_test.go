@@ -38,7 +38,7 @@ const firstRelease = "0.1.0"
 var archivedReleases = []string{firstRelease, "cf83a1b", "151484b"}
 
 func runForEachRelease(t *testing.T, check func(t *testing.T, release string)) {
-	for _, release := range append(slices.Clone(archivedReleases), "8d213c5") {
+	for _, release := range append(slices.Clone(archivedReleases), "8d213c5", "5e986ed4") {
 		t.Run(release, func(t *testing.T) { check(t, release) })
 	}
 }
@@ -225,7 +225,7 @@ func checkHandoffCounters(t *testing.T) {
 }
 
 func TestEventExportResumesAtItsCheckpoint(t *testing.T) {
-	for _, release := range []string{firstRelease, "151484b", "8d213c5"} {
+	for _, release := range []string{firstRelease, "151484b", "8d213c5", "5e986ed4"} {
 		t.Run(release, func(t *testing.T) {
 			extractRelease(t, release)
 			runCommand(t, "export cowrie --output cowrie.json")
