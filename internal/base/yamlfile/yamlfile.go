@@ -23,7 +23,7 @@ func Decode(name string, data []byte, out any) error {
 	var document yaml.Node
 	err := yaml.Load(text, &document)
 	if err == nil {
-		if err := findAmbiguities(name, &document); err != nil {
+		if err := errors.Join(findAmbiguities(name, &document), findMisreadIntegers(name, &document, out)); err != nil {
 			return err
 		}
 		err = document.Load(out, yaml.WithKnownFields())
@@ -53,6 +53,7 @@ func NormalizeText(data []byte) []byte {
 var (
 	unknownField  = regexp.MustCompile(`(?s)^field (.*?) not found in type .*$`)
 	textForNumber = regexp.MustCompile("(?s)^cannot construct !!str `(.*)` into (?:u?int|float)[0-9]*$")
+	notDuration   = regexp.MustCompile("(?s)^cannot construct !!\\w+ `(.*)` into time.Duration$")
 )
 
 func formatLoadError(name string, err *yaml.LoadError) error {
@@ -61,6 +62,8 @@ func formatLoadError(name string, err *yaml.LoadError) error {
 		cause = fmt.Sprintf("unknown key %q", match[1])
 	} else if match := textForNumber.FindStringSubmatch(cause); match != nil {
 		cause = fmt.Sprintf("%q is a string, expected a number without quotes", match[1])
+	} else if match := notDuration.FindStringSubmatch(cause); match != nil {
+		cause = fmt.Sprintf("%q is no duration, expected a number with the unit ms, s, m or h, such as 600s or 2160h", match[1])
 	}
 	return fmt.Errorf("%s:%d: %s", name, max(err.Mark.Line, 1), cause)
 }

@@ -16,7 +16,7 @@ func TestDecodeReportsFileLineAndCause(t *testing.T) {
 	for source, expected := range map[string]string{
 		"text: a\ntxet: b\n":             `f.yaml:2: unknown key "txet"`,
 		"text: a\ntext: b\n":             `f.yaml:2: mapping key "text" already defined`,
-		"text: a\ntimeout: soon\n":       "f.yaml:2: cannot",
+		"text: a\ntimeout: soon\n":       `f.yaml:2: "soon" is no duration`,
 		"items:\n  - id: 1\n  - id: x\n": `f.yaml:3: "x" is a string, expected a number`,
 		"text: a\n\ttimeout: 1s\n":       "f.yaml:2: found",
 		"items: []\ntext: !QAZ2wsx\n":    `f.yaml:2: "!QAZ2wsx" is read as a YAML tag`,
@@ -51,5 +51,31 @@ func TestPositionFallsBackToNearestAncestor(t *testing.T) {
 		if actual := root.At(path...).Errorf("cause").Error(); actual != expected {
 			t.Errorf("At(%v) gives %q, expected %q", path, actual, expected)
 		}
+	}
+}
+
+func TestMisleadingNumberIsRejectedOnlyForAnInteger(t *testing.T) {
+	type values struct {
+		Limit    int           `yaml:"limit"`
+		Ports    []uint16      `yaml:"ports"`
+		Share    float64       `yaml:"share"`
+		Password string        `yaml:"password"`
+		Timeout  time.Duration `yaml:"timeout"`
+	}
+	for text, expected := range map[string]string{
+		"password: 0100\nlimit: 8.000": "f:2: 8.000 is ambiguous",
+		"limit: 0100":                  "f:1: 0100 is ambiguous",
+		"limit: 089":                   "f:1: 089 is ambiguous",
+		"ports: [22, 023]":             "f:1: 023 is ambiguous",
+		"timeout: 90d":                 `f:1: "90d" is no duration, expected a number with the unit`,
+		"timeout: 600":                 `f:1: "600" is no duration`,
+	} {
+		if err := Decode("f", []byte(text), &values{}); err == nil || !strings.HasPrefix(err.Error(), expected) {
+			t.Errorf("the error for %q is %v, expected %q", text, err, expected)
+		}
+	}
+	var actual values
+	if err := Decode("f", []byte("{limit: 0, share: 1.000, password: 0100}"), &actual); err != nil || actual.Share != 1 || actual.Password != "0100" {
+		t.Errorf("the values are %+v with the error %v, expected the share 1 and the password 0100", actual, err)
 	}
 }

@@ -24,6 +24,7 @@ func (d *Deployment) expandCounts(v validator) (isExpanded bool) {
 	d.Switches = expandSection(e, v.selectPath("switches"), d.Switches, nil)
 	d.Proxies = expandSection(e, v.selectPath("proxies"), d.Proxies, nil)
 	d.Captures = expandSection(e, v.selectPath("captures"), d.Captures, nil)
+	d.Indexers = expandSection(e, v.selectPath("indexers"), d.Indexers, nil)
 	d.Agents = expandSection(e, v.selectPath("agents"), d.Agents, func(v validator, agent *Agent, suffix string) {
 		agent.Hosts = e.expandHosts(v.selectPath("hosts"), agent.Hosts, suffix)
 	})

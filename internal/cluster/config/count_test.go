@@ -88,3 +88,10 @@ func TestCapacityCountsEachAddressOnce(t *testing.T) {
 		t.Errorf("the capacities are %q, expected %q", actual, expected)
 	}
 }
+
+func TestIndexersTakeACount(t *testing.T) {
+	indexers := parseExample(t, string(ExampleFile)+"indexers: [{name: indexer, count: 3, address: '10.10.0.31:7450'}]\n").Indexers
+	if len(indexers) != 3 || indexers[2].Name != "indexer-3" || indexers[2].Address.String() != "10.10.0.33:7450" {
+		t.Errorf("the indexers are %+v, expected 3 with consecutive names and addresses", indexers)
+	}
+}
