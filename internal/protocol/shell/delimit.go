@@ -221,7 +221,11 @@ func (d *delimiter) processInputs(inputs []protocol.Message) []protocol.Message 
 		case KindSetup:
 			var setup Setup
 			if json.Unmarshal(input.Data, &setup) == nil && setup.Terminal != nil {
-				d.terminals[input.Channel] = &queuingTerminal{terminal: terminal{channel: input.Channel}}
+				d.terminals[input.Channel] = &queuingTerminal{terminal: terminal{channel: input.Channel, size: setup.Terminal.Size}}
+			}
+		case KindResize:
+			if terminal := d.terminals[input.Channel]; terminal != nil {
+				_ = json.Unmarshal(input.Data, &terminal.size) // a malformed request has no effect
 			}
 		case KindExec, KindSubsystem:
 			delete(d.terminals, input.Channel)

@@ -18,7 +18,7 @@ type Keyboard struct {
 // SplitKeys returns one input, with flags, from the start of keys, which must not be empty.
 func (k *Keyboard) SplitKeys(keys []byte, flags protocol.Flags) (input protocol.Message, rest []byte) {
 	for index, key := range keys {
-		if index > 0 && (key == '\r' || key == '\n' || k.Editor.IsSlowKey(key)) {
+		if index > 0 && (key == '\r' || key == '\n' || k.Editor.IsSlowKey(key) || isBatchEnd(index, key)) {
 			keys, rest = keys[:index], keys[index:]
 			break
 		}

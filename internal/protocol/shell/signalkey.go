@@ -51,6 +51,12 @@ func (d *delimiter) Write(inputs ...protocol.Message) error {
 		if !input.Has(protocol.Interactive) {
 			continue
 		}
+		if _, isReplayed := protocol.GetOriginalTime(input); isReplayed && !input.Has(protocol.Submit) {
+			if err := d.writeBeforeKeys(inputs[start:index], input); err != nil {
+				return err
+			}
+			start = index
+		}
 		if !d.needsPacing(input) {
 			d.keyTime = time.Now()
 			continue

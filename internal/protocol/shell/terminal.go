@@ -65,6 +65,7 @@ const (
 // candidates are ambiguous until the output pauses or the user types.
 type terminal struct {
 	channel uint32
+	size    Size
 	phase   terminalPhase
 	output  []protocol.Message // taken by takeOutput
 
@@ -82,6 +83,7 @@ type terminal struct {
 	// isSubmitted is set once a line was sent since the prompt.
 	isSubmitted bool
 	correction  lineCorrection
+	redraw      redrawState
 	// isInterrupted is set from a Ctrl-C until the next prompt.
 	isInterrupted bool
 	// hasUnechoedKey is set from printable keys at a prompt until the next output.
@@ -116,6 +118,7 @@ func (t *terminal) processInput(input protocol.Message) protocol.Message {
 	}
 	t.hasKeys, t.isSubmitted = true, input.Has(protocol.Submit)
 	t.hasUnechoedKey = t.hasUnechoedKey || !bytes.ContainsFunc(input.Data, IsControlKey)
+	t.trackRedraw(input.Data)
 	for _, key := range input.Data {
 		t.typedKeys[key] = true
 	}
@@ -189,7 +192,7 @@ func pasteMetaRuns(keys string) string {
 
 // processOutput classifies data, which is all the output that is available.
 func (t *terminal) processOutput(data []byte) {
-	t.hasUnechoedKey = false
+	t.hasUnechoedKey, t.redraw.pendingSize = false, max(t.redraw.pendingSize-len(data), 0)
 	if len(t.partialMark) > 0 {
 		data = slices.Concat(t.partialMark, data)
 	}
@@ -343,7 +346,7 @@ func (t *terminal) endExchange() {
 	}
 	t.prompt, t.isMarked = string(t.lastLine), t.phase == phasePrompting
 	t.phase, t.lastLine, t.typeAhead, t.isInterrupted = phaseEditing, t.lastLine[:0], nil, false
-	t.hasKeys, t.isSubmitted, t.typedKeys, t.correction.echoes = false, false, [256]bool{}, nil
+	t.hasKeys, t.isSubmitted, t.typedKeys, t.correction.echoes, t.redraw = false, false, [256]bool{}, nil, redrawState{}
 }
 
 func (t *terminal) emitData(data []byte, flags protocol.Flags) {

@@ -56,9 +56,9 @@ func newTerminal(c *channel) *terminal {
 	if request.Term != "" {
 		c.setup.Environment = append(c.setup.Environment, "TERM="+request.Term)
 	}
-	t.editor.IsDumb = request.Term == "dumb" || !slices.Contains(system.Profile.ListLines(profile.KeyTerminalTypes), request.Term)
-	t.editor.IsXterm = strings.HasPrefix(request.Term, "xterm")
-	system.EscalateUnless(hasDefaultModes(request.Modes))
+	class := classifyTerminal(request.Term, system.Profile.ListLines(profile.KeyTerminalTypes))
+	t.editor.IsDumb, t.editor.IsXterm = class == classDumb, class == classXterm
+	system.EscalateUnless(class != classOther && hasDefaultModes(request.Modes))
 	return t
 }
 
@@ -68,18 +68,6 @@ func getColumnCount(size shell.Size) int { return int(cmp.Or(uint16(size.Columns
 // ICANON, ECHO, OPOST and ONLCR on.
 func hasDefaultModes(modes []byte) bool {
 	return !slices.ContainsFunc([]byte{36, 50, 51, 53, 70, 72}, func(opcode byte) bool { return findMode(modes, opcode, 1) == 0 })
-}
-
-// selectMode makes the distinctions that Debian's .bashrc makes.
-func (t *terminal) selectMode() string {
-	switch name := t.channel.setup.Terminal.Term; {
-	case !t.editor.IsXterm:
-		return profile.ModeDumb
-	case strings.HasSuffix(name, "color"):
-		return profile.ModeColor
-	default:
-		return profile.ModeXterm
-	}
 }
 
 func (t *terminal) Read(p *kernel.Process) (text.Text, error) { return t.channel.stdin.Read(p) }
