@@ -79,7 +79,7 @@ The loss of the host still closes the connection, but the next login continues. 
 
 ## Rules in detail
 
-A second after a written visit's last connection, its bundled host takes a snapshot of the slot, and a proxy [stores](../docs/visits.md#storage) that as the visit's archive. It does the same for a sole connection that has been idle for 2 to 4 s, unless a replay could restore that. The snapshot freezes the slot's running programs with `ptrace`, for about 3 ms in a small shell and up to 0.2 s in a database. It is repeated if a sleeping program wakes, shortens no blocked write, and yields to a login or an input. PostgreSQL with an unlogged table is restarted for it, with the settings that it had; once a local client has connected, that waits until the visit's programs have ended. What the host's disk does not take passes through its memory, up to 256 MiB at a time. The archive is current until the slot's next output. `slots_unarchived` counts the visits that are connected or wait for one, and `slot_archives_total` the outcomes.
+A second after a written visit's last connection, its bundled host takes a snapshot of the slot, and a proxy [stores](../docs/visits.md#storage) that as the visit's archive. It does the same for a sole connection that has been idle for 2 to 4 s, unless a replay could restore that. The snapshot freezes the slot's running programs with `ptrace`, for about 3 ms in a small shell and up to 0.2 s in a database. It is repeated if a sleeping program wakes, shortens no blocked write, and yields to a login or an input. PostgreSQL with an unlogged table is restarted for it, with the settings that it had; beside a session or a local client, [the table is dumped](database-flush.md) instead. What the host's disk does not take passes through its memory, up to 256 MiB at a time. The archive is current until the slot's next output. `slots_unarchived` counts the visits that are connected or wait for one, and `slot_archives_total` the outcomes.
 
 A login restores a current archive on another host if its slot is gone, or if its host is still silent 1 s after the connection began. The old slot then never answers again. A host that returns before that keeps the visit and its programs. The copy has what a [suspension](../docs/visits.md#suspension) keeps. If programs or a server were running, it shows a reboot, and a database recovers its committed rows. The hosts need the same `real` setting and privileges, and images with the same packages and accounts.
 

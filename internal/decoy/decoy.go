@@ -81,7 +81,7 @@ var ErrSnapshotTorn = errors.New("a program has run during the snapshot")
 // SnapshotSlot is a Slot that can be copied to another machine with the same image.
 type SnapshotSlot interface {
 	// WriteSnapshot leaves the slot working. Its programs are frozen during the call, which an error of snapshot
-	// ends. If they ran, the restored copy shows a reboot. It returns ErrSlotBusy if it would end a session.
+	// ends. If they ran, the restored copy shows a reboot. With hasSession, it restarts no server.
 	WriteSnapshot(ctx context.Context, hasSession bool, snapshot io.Writer) error
 }
 

@@ -8,6 +8,6 @@ State: fixed
   Five scripts are gone, and a login no longer starts a shell and a client.
 - **Rejected:** falling back to the persona's accounts. That would accept a password that the visit has changed.
 - **Rejected:** running a sealed copy of the client. It would not help once the socket needs a password that the visit has changed.
-- **Left:** the dump of `MEMORY` tables still uses the slot's client, because it also runs after the host's crash. Without that client a slot with MariaDB is also rebooted in place of a suspension.
+- **Left:** the dump of `MEMORY` tables still uses the slot's client, because it also runs after the host's crash. Without that client, such a slot [still gets an archive](store-1.md), in which only MariaDB stays down; and a slot with MariaDB is rebooted in place of a suspension.
   A visit that leaves the host no administrator on either route is locked out, as before.
 - **Test:** `TestLoginsAndSnapshotsNeedNoClientOfTheSlot`, `TestLoginsAndSnapshotsSurvivePasswordsOnTheSocket`, `TestMemoryTableOutlivesTheAccountOfTheServersUser`.

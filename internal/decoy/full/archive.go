@@ -43,13 +43,17 @@ type sandboxHeader struct {
 	ShownUsage  *sandbox.DiskUsage `json:"shown_usage,omitempty"`
 	// HasDump is set if the result of a server's dumpScript has all confirmed writes.
 	HasDump bool `json:"dump,omitempty"`
+	// HasUnloggedDump is set after dumpUnloggedTables.
+	HasUnloggedDump bool `json:"unlogged_dump,omitempty"`
+	// UnflushedServers has the protocols whose files may lack committed rows. Only the visit starts them again.
+	UnflushedServers []string `json:"unflushed_servers,omitempty"`
 	// CrashDumpID is random. If the files have it, a dumpScript has succeeded after the crash of the host's process.
 	CrashDumpID string `json:"crash_dump_id,omitempty"`
 }
 
 // listDumpVariables returns the environment of a rebootScript or loadScript.
 func (h sandboxHeader) listDumpVariables() []string {
-	return []string{fmt.Sprint("HAS_DUMP=", h.HasDump), "CRASH_DUMP_ID=" + h.CrashDumpID}
+	return []string{fmt.Sprint("HAS_DUMP=", h.HasDump), fmt.Sprint("HAS_UNLOGGED_DUMP=", h.HasUnloggedDump), "CRASH_DUMP_ID=" + h.CrashDumpID}
 }
 
 // applyUsage makes df in box show what it did in the saved slot.
@@ -84,6 +88,9 @@ func (s *sandboxSlot) Save(ctx context.Context, store decoy.StoreFunc) (err erro
 	if err != nil {
 		return err
 	}
+	if len(servers) > 0 {
+		defer s.sandbox.GrantDiskReserve(ctx)()
+	}
 	defer s.sandbox.SetShownUsage(s.sandbox.ReadShownUsage()) // A restart copies files from the template.
 	for _, server := range servers {
 		if err := server.daemon.stop(ctx, s.sandbox); err != nil {
@@ -100,6 +107,7 @@ func (s *sandboxSlot) Save(ctx context.Context, store decoy.StoreFunc) (err erro
 
 // ShutDown implements decoy.RebootableSlot.
 func (s *sandboxSlot) ShutDown(ctx context.Context, store decoy.StoreFunc) error {
+	s.sandbox.GrantDiskReserve(ctx)                // The slot is closed afterwards.
 	hasDump, _ := dumpMemory(ctx, s.listServers()) // The files of a broken server are saved too.
 	header, err := s.encodeHeader(ctx, sandboxHeader{IsShutDown: true, HasDump: hasDump})
 	if err != nil {
@@ -141,6 +149,11 @@ func (s *sandboxSlot) addSlotState(header *sandboxHeader) {
 	header.HasInterface, header.BootTime, header.HiddenUsage = s.hasInterface.Load(), s.bootTime, s.sandbox.GetHiddenUsage()
 	for _, service := range s.listServices()[1:] {
 		header.AddedServices = append(header.AddedServices, service.protocolName)
+	}
+	for _, service := range s.listServices() {
+		if service.mayLackRows && !slices.ContainsFunc(s.sandbox.ListPrograms(), service.isOwnProgram) {
+			header.UnflushedServers = append(header.UnflushedServers, service.protocolName)
+		}
 	}
 	header.AddedUsers = map[string][]string{}
 	for key := range s.users.Range {
@@ -259,6 +272,9 @@ func openSavedLayers(versions []layerVersion) (layers []*sandbox.Layer, err erro
 // resumeServer precedes the binding.
 func (s *slotService) resumeServer(ctx context.Context, header sandboxHeader) error {
 	d := s.daemon
+	if s.mayLackRows = slices.Contains(header.UnflushedServers, s.protocolName); s.mayLackRows {
+		return fmt.Errorf("the server of %s was not flushed, and may have lost its rows", s.protocolName)
+	}
 	if d == nil || d.bindScript != "" || !header.IsShutDown && slices.Contains(header.StoppedServers, s.protocolName) {
 		return nil
 	}
@@ -270,13 +286,22 @@ func (s *slotService) resumeServer(ctx context.Context, header sandboxHeader) er
 	if err := runBeforeBinding(ctx, s.sandbox, d.buildCommand(d.resumeScript), nil); err != nil {
 		return fmt.Errorf("start %s: %w", d.program, err)
 	}
-	if !header.HasDump && header.CrashDumpID == "" || d.loadScript == "" {
-		return nil
-	}
-	if err := runBeforeBinding(ctx, s.sandbox, d.buildClientCommand(d.loadScript, header.listDumpVariables()...), nil); err != nil {
-		// Its clients must not read the tables without their rows.
+	if err := s.loadRows(ctx, header); err != nil {
+		s.mayLackRows = true // Its clients must not read the tables without their rows.
 		stopErr := s.sandbox.Run(ctx, sandbox.Command{Script: "pkill --signal KILL --exact " + path.Base(d.program), User: d.user}, nil)
 		return fmt.Errorf("load the rows of %s: %w", d.program, errors.Join(err, stopErr))
+	}
+	return nil
+}
+
+// loadRows does nothing unless header has a dump of this server.
+func (s *slotService) loadRows(ctx context.Context, header sandboxHeader) error {
+	switch d := s.daemon; {
+	case header.HasUnloggedDump && d.unloggedScript != "":
+		defer sandbox.WaitForFileClock()
+		return s.loadUnloggedTables(ctx)
+	case (header.HasDump || header.CrashDumpID != "") && d.loadScript != "":
+		return runBeforeBinding(ctx, s.sandbox, d.buildClientCommand(d.loadScript, header.listDumpVariables()...), nil)
 	}
 	return nil
 }
@@ -303,6 +328,7 @@ func (s *sandboxSlot) resumeServers(ctx context.Context, binding protocol.Bindin
 }
 
 func (s *sandboxService) resumeSlot(ctx context.Context, slot *sandboxSlot, binding protocol.Binding, header sandboxHeader) error {
+	slot.binding = binding // loadRows may need its addresses and passwords.
 	if err := slot.resumeServers(ctx, binding, header); err != nil {
 		return err
 	}
@@ -327,6 +353,7 @@ func (s *sandboxService) resumeSlot(ctx context.Context, slot *sandboxSlot, bind
 		}
 	}
 	header.applyUsage(slot.sandbox)
+	slot.sandbox.ApplyDiskQuota(ctx)
 	s.setDestination(slot, binding)
 	slot.publishRecording()
 	if err := slot.sandbox.SetKernelState(ctx, header.Kernel); err != nil || !header.IsShutDown {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"decoysplice/internal/protocol"
@@ -14,9 +15,17 @@ type mariaDBDialect struct{ mysql.Adapter }
 
 func (mariaDBDialect) getSocketPath() string { return "/run/mysqld/mysqld.sock" }
 
-func (mariaDBDialect) listLogins(user string) []protocol.Login {
+func (mariaDBDialect) listLogins(user, _ string) []protocol.Login {
 	options := mysql.SessionOptions{Capabilities: mysql.CapabilityMultiStatements | mysql.CapabilityMultiResults}
 	return []protocol.Login{{User: user, Parameters: options.ListParameters()}}
+}
+
+// denialCodes are those of a wrong password, a host without an account, a missing privilege, and a locked or expired account.
+var denialCodes = []int{1045, 1698, 1130, 1044, 1142, 1143, 1227, 4151, 1820, 1862}
+
+func (mariaDBDialect) isDenial(err error) bool {
+	refusal, isRefusal := errors.AsType[mysql.ServerError](err)
+	return isRefusal && slices.Contains(denialCodes, refusal.Code)
 }
 
 func (mariaDBDialect) listSetupQueries() []string {
@@ -99,9 +108,11 @@ func (mariaDBDialect) setPassword(session *sqlSession, _ protocol.Binding, user,
 }
 
 // flush closes each table without a log, which is marked as crashed while it is open. Closing a sequence would drop its cache.
-// InnoDB ignores FLUSH while its commits are asynchronous.
+// InnoDB ignores FLUSH while its commits are asynchronous. An open transaction keeps a table that it has used from being
+// closed, but MyISAM writes its files whenever a statement or LOCK TABLES ends.
 func (mariaDBDialect) flush(session *sqlSession) error {
-	_, err := session.runQuery(`USE mysql; SET lock_wait_timeout = 0;
+	const codeLockTimeout = "1205"
+	openTable, err := session.runQuery(`SET lock_wait_timeout = 0, @open_table = '';
 		IF @@innodb_flush_log_at_trx_commit = 0 THEN
 			SET GLOBAL innodb_flush_log_at_trx_commit = 1;
 			FLUSH LOCAL ENGINE LOGS;
@@ -110,9 +121,19 @@ func (mariaDBDialect) flush(session *sqlSession) error {
 			FLUSH LOCAL ENGINE LOGS;
 		END IF;
 		FOR d IN (SELECT schema_name FROM information_schema.SCHEMATA WHERE schema_name NOT IN ('information_schema', 'performance_schema', 'mysql', 'sys')) DO
-			FOR t IN (SELECT table_name FROM information_schema.TABLES WHERE table_schema = d.schema_name AND table_type = 'BASE TABLE' AND engine <> 'InnoDB') DO
-				EXECUTE IMMEDIATE CONCAT('FLUSH LOCAL TABLES "', REPLACE(d.schema_name, '"', '""'), '"."', REPLACE(t.table_name, '"', '""'), '"');
+			FOR t IN (SELECT table_name, engine FROM information_schema.TABLES WHERE table_schema = d.schema_name AND table_type = 'BASE TABLE' AND engine NOT IN ('InnoDB', 'MEMORY')) DO
+				BEGIN
+					DECLARE EXIT HANDLER FOR ` + codeLockTimeout + ` IF t.engine = 'MyISAM' THEN SET @open_table = t.table_name; ELSE RESIGNAL; END IF;
+					EXECUTE IMMEDIATE CONCAT('FLUSH LOCAL TABLES "', REPLACE(d.schema_name, '"', '""'), '"."', REPLACE(t.table_name, '"', '""'), '"');
+				END;
 			END FOR;
-		END FOR`)
-	return err
+		END FOR;
+		SELECT @open_table`)
+	if err != nil || openTable == "" {
+		return err
+	}
+	if lockedSchema, err := session.runQuery("SHOW OPEN TABLES WHERE In_use > 0"); err != nil || lockedSchema != "" {
+		return errors.Join(fmt.Errorf("the table %.64q may be locked", openTable), err)
+	}
+	return nil
 }

@@ -5,7 +5,9 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"decoysplice/internal/protocol"
@@ -17,16 +19,26 @@ type postgresDialect struct{ postgres.Adapter }
 
 func (postgresDialect) getSocketPath() string { return "/run/postgresql/.s.PGSQL.5432" }
 
-func (postgresDialect) listLogins(user string) (logins []protocol.Login) {
+func (postgresDialect) listLogins(user, database string) (logins []protocol.Login) {
 	// These override the defaults that the visit has given a role or a database.
 	settings := map[string]string{
 		"role": "none", "search_path": "pg_catalog", "statement_timeout": "0", "idle_session_timeout": "0", "client_encoding": "SQL_ASCII",
 		"default_transaction_read_only": "off", "session_preload_libraries": "", "local_preload_libraries": "", "client_min_messages": "error",
 	}
-	for _, database := range []string{"postgres", "template1", "scratch"} {
+	databases := []string{database}
+	if database == "" {
+		databases = []string{"postgres", "template1", "scratch"}
+	}
+	for _, database := range databases {
 		logins = append(logins, protocol.Login{User: user, Database: database, Parameters: settings})
 	}
 	return logins
+}
+
+// isDenial covers the class of invalid authorizations, a missing privilege, and a database that is missing or closed.
+func (postgresDialect) isDenial(err error) bool {
+	report, isReport := errors.AsType[postgres.Report](err)
+	return isReport && (strings.HasPrefix(report.Code, "28") || slices.Contains([]string{"42501", "3D000", "55000"}, report.Code))
 }
 
 func (postgresDialect) listSetupQueries() []string            { return nil }

@@ -190,6 +190,8 @@ type sandboxSlot struct {
 	hasSession atomic.Bool
 	// hasPostgresClient is set once a program of the slot has connected to PostgreSQL.
 	hasPostgresClient atomic.Bool
+	// flushFailureCount counts the latest snapshots in which a database could have lacked rows.
+	flushFailureCount atomic.Int64
 	recording         recording
 	recovery          recoveryState
 	closeOnce         sync.Once

@@ -27,6 +27,8 @@ type slotService struct {
 	// daemon is nil if the guest serves the shell itself.
 	daemon *installedDaemon
 	logins loginState
+	// mayLackRows is set if a restore has left the server down for that reason.
+	mayLackRows bool
 }
 
 // serviceList has the services of a slot. It is safe for concurrent use.
@@ -144,6 +146,7 @@ func (s *sandboxSlot) ensureService(protocolName string) (*slotService, error) {
 func (s *sandboxSlot) startServer(source *sandboxService) error {
 	ctx, cancel := context.WithTimeout(s.sandbox.GetContext(), startTimeout)
 	defer cancel()
+	defer s.sandbox.GrantDiskReserve(ctx)()
 	defer s.sandbox.SetShownUsage(s.sandbox.ReadShownUsage())
 	d := source.daemon
 	if d.bindScript != "" {

@@ -1,13 +1,10 @@
 package full
 
 import (
-	"errors"
-	"io"
 	"sync"
 	"testing"
 
 	"decoysplice/internal/base/testenv"
-	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/sandbox/audit"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
@@ -133,9 +130,7 @@ func TestSnapshotDoesNotRestartPostgreSQLUnderALocalClient(t *testing.T) {
 	takeSnapshot(t, slot) // A program that is no client does not prevent it.
 	client.expectOutput(`kill $(</tmp/pid); { psql -qU postgres -c 'INSERT INTO t VALUES (1)' -c '\! echo >/tmp/done; cat /tmp/next' -c 'INSERT INTO t VALUES (2)' scratch
 		echo $? >/tmp/done; } &>/tmp/output & cat /tmp/done`, "\n")
-	if err := slot.(decoy.SnapshotSlot).WriteSnapshot(t.Context(), false, io.Discard); !errors.Is(err, decoy.ErrSlotBusy) {
-		t.Errorf("the snapshot returned %v, expected %v", err, decoy.ErrSlotBusy)
-	}
+	expectMatch(t, runQueries(t, restoreSnapshot(t, machine, postgres, takeSnapshot(t, slot)), postgres, "SELECT sum(v)::text FROM t"), "^1$")
 	client.expectOutput(": >/tmp/next; cat /tmp/done /tmp/output", "0\n")
 	client.conn.Close()
 	testenv.WaitUntil(t, "the job has exited", func() bool { return !slot.(*sandboxSlot).hasForeignProgram(slot.(*sandboxSlot).listServers()) })

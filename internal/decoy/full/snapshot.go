@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"strings"
-	"time"
 
 	"decoysplice/internal/base/exactjson"
 	"decoysplice/internal/decoy"
@@ -19,9 +17,6 @@ import (
 
 // A snapshot has the format of an archive, but depends only on the image. It includes the files of a
 // database's template, because each host makes its own with another system identifier.
-
-// flushTimeout bounds a flush or a dumpScript, for which a login may have to wait.
-const flushTimeout = 3 * time.Second
 
 // RestoreSnapshot is Restore for the untrusted result of decoy.SnapshotSlot or of ConvertArchive on any machine.
 func (m *Machine) RestoreSnapshot(ctx context.Context, binding protocol.Binding, snapshot *bufio.Reader) (decoy.Slot, error) {
@@ -65,40 +60,35 @@ func writeSnapshot(ctx context.Context, box *sandbox.Sandbox, server *installedD
 	if _, err := snapshot.Write(append(line, '\n')); err != nil {
 		return err
 	}
-	if server == nil {
+	if len(box.ListLayers()) == 1 { // It has no template.
 		return box.Snapshot(ctx, "", snapshot)
 	}
 	return box.Snapshot(ctx, server.templateDirectory, snapshot)
 }
 
 // WriteSnapshot implements decoy.SnapshotSlot. A database recovers from the result as from a power loss.
-func (s *sandboxSlot) WriteSnapshot(ctx context.Context, hasSession bool, snapshot io.Writer) (err error) {
+func (s *sandboxSlot) WriteSnapshot(ctx context.Context, hasSession bool, snapshot io.Writer) error {
 	var serverPrograms []string
-	servers, shownUsage := s.listServers(), s.sandbox.ReadShownUsage()
+	servers := s.listServers()
 	for _, server := range servers {
-		d := server.daemon
-		if serverPrograms = append(serverPrograms, d.program); d.resumeScript == "" {
+		if serverPrograms = append(serverPrograms, server.daemon.program); server.daemon.resumeScript == "" {
 			return errors.ErrUnsupported
 		}
-		switch needsStop, flushErr := server.flushServer(ctx); {
-		case flushErr != nil:
-			return flushErr
-		case !needsStop:
-			continue
-		case hasSession || s.hasPostgresClient.Load() && s.hasForeignProgram(servers):
-			return decoy.ErrSlotBusy
+	}
+	header := sandboxHeader{StoppedServers: s.listStoppedServers(servers), ShownUsage: new(s.sandbox.ReadShownUsage())}
+	if len(servers) > 0 {
+		hasOnlyServers := !hasSession && !s.hasForeignProgram(servers)
+		if hasOnlyServers { // Another program could fill the reserve during the flush.
+			defer s.sandbox.GrantDiskReserve(ctx)()
 		}
-		if err := d.stop(ctx, s.sandbox, "KEEPS_CONFIGURATION=true"); err != nil {
+		flush := serverFlush{slot: s, header: &header, canRestart: hasOnlyServers || !hasSession && !s.hasPostgresClient.Load()}
+		defer flush.finishFlush()
+		if err := flush.flushServers(ctx, servers); err != nil {
 			return err
 		}
-		defer func() { err = errors.Join(err, d.resume(ctx, s.sandbox)) }()
 	}
-	hasDump, err := dumpMemory(ctx, servers)
-	if err != nil {
-		return err
-	}
-	err = s.sandbox.RunFrozen(ctx, serverPrograms, func() (err error) {
-		header := sandboxHeader{IsShutDown: !s.sandbox.IsIdle(ctx), HasDump: hasDump, StoppedServers: s.listStoppedServers(servers), ShownUsage: &shownUsage}
+	err := s.sandbox.RunFrozen(ctx, serverPrograms, func() (err error) {
+		header.IsShutDown = !s.sandbox.IsIdle(ctx)
 		if header.Kernel, err = s.sandbox.ReadKernelState(ctx); err != nil {
 			return err
 		}
@@ -109,47 +99,6 @@ func (s *sandboxSlot) WriteSnapshot(ctx context.Context, hasSession bool, snapsh
 		return decoy.ErrSnapshotTorn
 	}
 	return err
-}
-
-// flushServer moves confirmed writes from the server's memory to its files, unless only a stop does that.
-func (s *slotService) flushServer(ctx context.Context) (needsStop bool, _ error) {
-	d := s.daemon
-	if output, err := s.runFlushScript(ctx, d.unloggedScript); err != nil || output == "stop" || d.dialect == nil {
-		return output == "stop", err
-	}
-	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
-	defer cancel()
-	s.logins.mutex.RLock()
-	defer s.logins.mutex.RUnlock()
-	if err := s.runAsAdministrator(ctx, d.defaultLogin, d.dialect.flush); err != nil {
-		return false, fmt.Errorf("flush %s: %w", d.program, err)
-	}
-	return false, nil
-}
-
-func dumpMemory(ctx context.Context, servers []*slotService) (hasDump bool, _ error) {
-	for _, server := range servers {
-		output, err := server.runFlushScript(ctx, server.daemon.dumpScript)
-		if err != nil {
-			return false, err
-		}
-		hasDump = hasDump || output == "dumped"
-	}
-	return hasDump, nil
-}
-
-// runFlushScript does nothing if scriptName is empty.
-func (s *slotService) runFlushScript(ctx context.Context, scriptName string) (output string, _ error) {
-	if scriptName == "" {
-		return "", nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
-	defer cancel()
-	printed, err := s.runLoginScript(ctx, s.daemon, scriptName)
-	if err != nil {
-		return "", fmt.Errorf("flush %s: %w", s.daemon.program, err)
-	}
-	return strings.TrimSpace(string(printed)), nil
 }
 
 // WriteSnapshot implements decoy.SnapshotSlot.

@@ -2,6 +2,7 @@ package full
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -22,7 +23,7 @@ func (s *slotService) readSQLAccount(ctx context.Context, binding protocol.Bindi
 		return err
 	})
 	switch {
-	case isLockedOut(err), err == nil && account == sqlAccount{} && s.hasExisted(user):
+	case errors.Is(err, errLockedOut), err == nil && account == sqlAccount{} && s.hasExisted(user):
 		return protocol.StoredAccount{PasswordHash: protocol.LockedPasswordHash}, nil
 	case err != nil || account.isInitial:
 		return protocol.StoredAccount{}, err
@@ -103,7 +104,7 @@ func (s *slotService) prepareLocalClients() {
 	for _, user := range slices.Sorted(maps.Keys(s.binding.Passwords[s.protocolName])) {
 		if _, err := s.installAccount(ctx, user, false); err != nil {
 			slog.Debug("a database lacks an account of the persona", "session", s.binding.SessionID, "error", err)
-			s.logins.hasLocalAccounts.Store(isLockedOut(err) || ctx.Err() != nil) // A stopped server gets another attempt.
+			s.logins.hasLocalAccounts.Store(errors.Is(err, errLockedOut) || ctx.Err() != nil) // A stopped server gets another attempt.
 			return
 		}
 		s.addLoginUser(user)

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"regexp"
 	"slices"
 
 	"decoysplice/internal/protocol"
@@ -20,8 +19,10 @@ import (
 type sqlDialect interface {
 	protocol.Adapter
 	getSocketPath() string
-	// listLogins returns the ways to log in as user, in the order in which they are tried.
-	listLogins(user string) []protocol.Login
+	// listLogins returns the ways to log in as user, in the order in which they are tried. database is that of runInDatabase.
+	listLogins(user, database string) []protocol.Login
+	// isDenial reports whether err refuses an account, as opposed to a failure of the server.
+	isDenial(err error) bool
 	// listSetupQueries override the defaults that a visit has given its sessions.
 	listSetupQueries() []string
 	newQuery(text string) protocol.Message
@@ -46,16 +47,12 @@ type sqlAccount struct {
 	hash string
 }
 
-// errRefused wraps the errors that a server has reported.
-var errRefused = errors.New("the server has refused the machine")
-
-// unavailableServer matches the errors of a database that is full or stopping.
-var unavailableServer = regexp.MustCompile(`Too many connections|too many clients|remaining connection slots|database system is|shutdown in progress`)
-
-// isLockedOut reports whether err of runAsAdministrator means that the visit has removed every usable account.
-func isLockedOut(err error) bool {
-	return errors.Is(err, errRefused) && !unavailableServer.MatchString(err.Error())
-}
+var (
+	// errRefused wraps the errors that a server has reported.
+	errRefused = errors.New("the server has refused the machine")
+	// errLockedOut wraps an error of runAsAdministrator if a working server has denied each account.
+	errLockedOut = errors.New("the visit has removed every usable account")
+)
 
 // sqlSession is the machine's own connection to a database, whose replies the visit controls.
 type sqlSession struct {
@@ -93,7 +90,12 @@ func (s *sqlSession) readReply() (value string, refusal error) {
 
 // runAsAdministrator repeats action with other logins until it succeeds. It tries the Unix socket and then the visit's
 // address, as each standard account and as user, since the visit can lock any of those. The caller holds logins.mutex.
-func (s *slotService) runAsAdministrator(ctx context.Context, user string, action func(*sqlSession) error) (err error) {
+func (s *slotService) runAsAdministrator(ctx context.Context, user string, action func(*sqlSession) error) error {
+	return s.runInDatabase(ctx, user, "", action)
+}
+
+// runInDatabase is runAsAdministrator in the database of PostgreSQL with that name, unless that is empty.
+func (s *slotService) runInDatabase(ctx context.Context, user, database string, action func(*sqlSession) error) (err error) {
 	d := s.daemon
 	dialSocket := func(user string) (net.Conn, error) {
 		if user != "root" {
@@ -103,10 +105,12 @@ func (s *slotService) runAsAdministrator(ctx context.Context, user string, actio
 	}
 	flow := protocol.Binding{Source: netip.AddrPortFrom(s.binding.Source.Addr(), 0), Target: s.binding.Target}
 	dialNetwork := func(string) (net.Conn, error) { return d.dial(ctx, s.sandbox, flow) }
+	hasOnlyDenials := true
 	for _, user := range slices.Compact([]string{d.user, d.defaultLogin, user}) {
-		for _, dial := range []func(user string) (net.Conn, error){dialSocket, dialNetwork} {
-			for _, login := range d.dialect.listLogins(user) {
-				socket, attemptErr := dial(user)
+		for routeIndex, dial := range []func(user string) (net.Conn, error){dialSocket, dialNetwork} {
+			for _, login := range d.dialect.listLogins(user, database) {
+				socket, dialErr := dial(user)
+				attemptErr := dialErr
 				if attemptErr == nil {
 					attemptErr = s.runSession(ctx, socket, login, action)
 				}
@@ -116,9 +120,14 @@ func (s *slotService) runAsAdministrator(ctx context.Context, user string, actio
 				if ctx.Err() != nil {
 					return ctx.Err()
 				}
+				lacksSocket := routeIndex == 0 && dialErr != nil // A working server's socket can be removed.
+				hasOnlyDenials = hasOnlyDenials && (lacksSocket || d.dialect.isDenial(attemptErr))
 				err = errors.Join(err, attemptErr)
 			}
 		}
+	}
+	if hasOnlyDenials {
+		return fmt.Errorf("%w: %w", errLockedOut, err)
 	}
 	return err
 }

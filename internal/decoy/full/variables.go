@@ -47,7 +47,7 @@ func encodePostgresTime(value time.Time) []byte {
 
 // programSymbols is empty for an executable that is not position-independent.
 type programSymbols struct {
-	// variables holds those of identityVariables, and of a PostgreSQL backend, that have been found.
+	// variables holds those of identityVariables, and of PostgreSQL's processes, that have been found.
 	variables map[string]elf.Symbol
 	// zeroedSection is .bss.
 	zeroedSection elf.SectionHeader
@@ -69,7 +69,7 @@ func readProgramSymbols(files fs.FS, program string) (programSymbols, error) {
 	}
 	exported, err := executable.DynamicSymbols()
 	for _, symbol := range exported {
-		if identityVariables[symbol.Name] != nil || symbol.Name == backendStartName || symbol.Name == backendEntryName {
+		if identityVariables[symbol.Name] != nil || symbol.Name == backendStartName || symbol.Name == backendEntryName || symbol.Name == walWriterDelayName {
 			symbols.variables[symbol.Name] = symbol
 		}
 	}

@@ -109,6 +109,7 @@ type Sandbox struct {
 	// sessionCount counts the calls of newDeltaBatch.
 	sessionCount  atomic.Int64
 	appliedDeltas appliedDeltas
+	reserve       diskReserve
 	// checkTime is the end of the latest state check, which sets the times of files, in Unix nanoseconds.
 	checkTime atomic.Int64
 }

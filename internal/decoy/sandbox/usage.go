@@ -43,6 +43,16 @@ type Program struct {
 	IsRunnable, IsStopped bool
 }
 
+// FindProgram returns the oldest process that has titlePart in its command line.
+func (s *Sandbox) FindProgram(titlePart string) (_ Program, isFound bool) {
+	for _, usage := range s.procDirectory.listUsages() {
+		if strings.Contains(s.procDirectory.readFile(usage.pid+"/cmdline"), titlePart) {
+			return Program{usage.name, usage.isRunnable, usage.isStopped}, true
+		}
+	}
+	return Program{}, false
+}
+
 // ListPrograms returns each process but the guest.
 func (s *Sandbox) ListPrograms() (programs []Program) {
 	for _, usage := range s.procDirectory.listUsages() {

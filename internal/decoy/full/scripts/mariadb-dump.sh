@@ -2,9 +2,9 @@
 mapfile -d '' definitions < <(list_memory_tables)
 ((${#definitions[@]})) || exit 0
 rm -f $dump_prefix.*
+trap '[[ -f $dump_prefix.sums ]] || rm -f $dump_prefix.*' EXIT # A partial dump may have filled the disk.
 # FLOAT is printed with six digits, and DOUBLE exactly.
-run_sql "USE mysql
-DELIMITER //
+run_sql "DELIMITER //
 SET sql_mode = ANSI_QUOTES, lock_wait_timeout = 0, time_zone = '+00:00', group_concat_max_len = 1 << 24, NAMES utf8mb4, @count = 0, @load = '', @check = ''//
 FOR t IN (SELECT table_schema, table_name, auto_increment FROM information_schema.TABLES
 	WHERE engine = 'MEMORY' AND table_schema NOT IN ('information_schema', 'performance_schema')) DO

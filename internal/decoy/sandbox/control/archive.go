@@ -71,3 +71,16 @@ func (r *Snapshot) listFields() (requestCode, []any) { return codeSnapshot, []an
 type CheckIdle struct{}
 
 func (*CheckIdle) listFields() (requestCode, []any) { return codeCheckIdle, nil }
+
+// The reserve is what the machine's own scripts get beyond Limits.DiskBytes.
+const (
+	DiskReserveBytes      = 192 << 20
+	DiskReserveInodeCount = 12 << 10
+)
+
+// SetDiskQuota limits the root file system to Limits.DiskBytes and its inodes plus these amounts, or else to its current use.
+type SetDiskQuota struct{ ExtraBytes, ExtraInodeCount uint64 }
+
+func (r *SetDiskQuota) listFields() (requestCode, []any) {
+	return codeSetDiskQuota, []any{&r.ExtraBytes, &r.ExtraInodeCount}
+}

@@ -42,6 +42,7 @@ const (
 	codeSnapshot
 	codeCheckIdle
 	codeRemoveProcesses
+	codeSetDiskQuota
 )
 
 var requestConstructors = [...]func() Request{
@@ -71,6 +72,7 @@ var requestConstructors = [...]func() Request{
 	codeSnapshot:         func() Request { return new(Snapshot) },
 	codeCheckIdle:        func() Request { return new(CheckIdle) },
 	codeRemoveProcesses:  func() Request { return new(RemoveProcesses) },
+	codeSetDiskQuota:     func() Request { return new(SetDiskQuota) },
 }
 
 // Launch is the only request to a launcher. It carries the control socket of the

@@ -74,11 +74,13 @@ type guest struct {
 	singleID   bool
 	isRestored bool
 	isShutDown bool
-	kernel     kernelControls
-	root       rootDescriptors
-	exitPipe   int
-	children   map[int]child // by PID
-	loginPIDs  map[int]int   // by terminal index
+	// diskBytes is that of control.Limits.
+	diskBytes uint64
+	kernel    kernelControls
+	root      rootDescriptors
+	exitPipe  int
+	children  map[int]child // by PID
+	loginPIDs map[int]int   // by terminal index
 	// skeleton lacks the contents of synthetic directories, whose times are not set.
 	skeleton []control.File
 	// fileTime is that of the latest control.Bind.
@@ -102,6 +104,8 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 		err = g.save(descriptors[0])
 	case *control.Snapshot:
 		err = g.writeArchive(descriptors[0], archiveWriter{showsReboot: true, mergedDirectory: request.MergedDirectory})
+	case *control.SetDiskQuota:
+		err = g.setDiskQuota(request.ExtraBytes, request.ExtraInodeCount)
 	case *control.CheckIdle:
 		err = g.checkIdle()
 	case *control.SetRecovery:
@@ -167,7 +171,7 @@ func (g *guest) boot(boot control.Boot, descriptors []int) (err error) {
 	if err := errors.Join(os.NewSyscallError("unshare", unix.Unshare(unix.CLONE_NEWCGROUP)), openOOMScore()); err != nil {
 		return err
 	}
-	g.singleID, g.isRestored = boot.SingleID, boot.IsRestored
+	g.singleID, g.isRestored, g.diskBytes = boot.SingleID, boot.IsRestored, boot.Limits.DiskBytes
 	g.skeleton = slices.DeleteFunc(slices.Clone(boot.Skeleton), func(file control.File) bool { return strings.IndexByte(file.Path, '/') > 0 })
 	mounts := map[string]int{}
 	for index, mountPoint := range boot.MountPoints {

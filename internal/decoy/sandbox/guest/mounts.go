@@ -35,9 +35,7 @@ func (f fileSystem) mount() error {
 	return nil
 }
 
-// formatTmpfsOptions also limits inodes, which take kernel memory.
 func formatTmpfsOptions(mode string, sizeBytes uint64) string {
-	const bytesPerInode = 16 << 10
 	return fmt.Sprintf("mode=%s,size=%d,nr_inodes=%d", mode, sizeBytes, sizeBytes/bytesPerInode)
 }
 
@@ -114,7 +112,13 @@ func (g *guest) mountOverlay(boot control.Boot, mounts map[string]int, archive i
 		}
 		defer unix.Close(mounts[layer])
 	}
-	staging := fileSystem{"tmpfs", stagingDirectory, "tmpfs", unix.MS_NODEV, formatTmpfsOptions("755", boot.Limits.DiskBytes)}
+	sizeBytes := boot.Limits.DiskBytes
+	if archive != nil {
+		// An archive can have a full reserve and a template. Its servers then need space to recover, and an overlay
+		// becomes read-only if its upper layer is full when it is mounted. The machine lowers this quota afterwards.
+		sizeBytes = 2 * (sizeBytes + control.DiskReserveBytes)
+	}
+	staging := fileSystem{"tmpfs", stagingDirectory, "tmpfs", unix.MS_NODEV, formatTmpfsOptions("755", sizeBytes)}
 	if err := staging.mount(); err != nil {
 		return err
 	}
@@ -135,14 +139,10 @@ func (g *guest) mountOverlay(boot control.Boot, mounts map[string]int, archive i
 	}
 	options := features + ",xino=off,upperdir=upper,workdir=work,lowerdir=" + strings.Join(names, ":")
 	overlay := fileSystem{"/dev/vda1", "root", "overlay", unix.MS_NODEV, options}
-	if err = errors.Join(err, os.Mkdir("upper", 0o755), os.Mkdir("work", 0o755)); archive == nil {
-		return errors.Join(err, overlay.mount(), os.Chdir("root"))
+	if err = errors.Join(err, os.Mkdir("upper", 0o755), os.Mkdir("work", 0o755)); err == nil && archive != nil {
+		err = g.restoreTree(archive, "upper")
 	}
-	// An overlay becomes read-only if its upper layer is full when it is mounted.
-	setQuota := func(sizeBytes uint64) error {
-		return os.NewSyscallError("remount", unix.Mount("", ".", "", unix.MS_REMOUNT|staging.flags, formatTmpfsOptions("755", sizeBytes)))
-	}
-	return errors.Join(err, setQuota(2*boot.Limits.DiskBytes), g.restoreTree(archive, "upper"), overlay.mount(), setQuota(boot.Limits.DiskBytes), os.Chdir("root"))
+	return errors.Join(err, overlay.mount(), os.Chdir("root"))
 }
 
 func (g *guest) bindSynthetic(source, target string) error {

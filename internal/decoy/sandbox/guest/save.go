@@ -25,6 +25,9 @@ const subtreePathSize = 1024
 // tmpfsInodeFlags are FS_IMMUTABLE_FL, FS_APPEND_FL, FS_NODUMP_FL and FS_NOATIME_FL. The files of a layer have others too.
 const tmpfsInodeFlags = 0xf0
 
+// opaqueAttribute marks a directory of the upper layer that hides its namesakes in the other layers.
+const opaqueAttribute = "user.overlay.opaque"
+
 // archivedMounts follow the upper layer in an archive. They are relative to the root.
 var archivedMounts = []string{"dev", "run"}
 
@@ -53,13 +56,32 @@ func (g *guest) writeArchive(pipe int, w archiveWriter) (err error) {
 	}
 	w.terminalDevice, w.output, w.linkedPaths = terminals.Dev, bufio.NewWriterSize(output, archiveBufferSize), map[[2]uint64]string{}
 	w.upper, w.omitsStaleFiles = g.root.upper, w.showsReboot && g.hasPrograms()
-	if err = w.writeTree(g.root.upper, "."); err == nil && w.mergedDirectory != "" {
+	if err = w.writeTree(g.root.upper, "."); err == nil && w.mergedDirectory != "" && !isHiddenByUpperLayer(g.root.upper, w.mergedDirectory) {
 		err = fmt.Errorf("the upper layer lacks the directory %s", w.mergedDirectory)
 	}
 	for _, name := range archivedMounts {
 		err = errors.Join(err, w.writeTree(unix.AT_FDCWD, "/"+name))
 	}
 	return errors.Join(err, w.output.Flush())
+}
+
+// isHiddenByUpperLayer reports whether a whiteout, another file or an opaque directory hides the layers' name, which upper lacks as a directory.
+func isHiddenByUpperLayer(upper int, name string) bool {
+	if enterDirectory(upper, ".") != nil {
+		return false
+	}
+	prefix := ""
+	for element := range strings.SplitSeq(name, "/") {
+		prefix = path.Join(prefix, element)
+		var status unix.Stat_t
+		if unix.Lstat(prefix, &status) != nil {
+			return false
+		}
+		if _, err := unix.Lgetxattr(prefix, opaqueAttribute, nil); err == nil || status.Mode&unix.S_IFMT != unix.S_IFDIR {
+			return true
+		}
+	}
+	return false
 }
 
 // checkIdle fails if the sandbox has state that is in no file.
@@ -170,7 +192,7 @@ func (w *archiveWriter) writeFile(name string) (err error) {
 		return fmt.Errorf("read the attributes of %.200q: %w", name, err)
 	}
 	if name == w.mergedRoot && len(w.subtreePaths) == 0 {
-		entry.Attributes = append(entry.Attributes, "user.overlay.opaque", "y")
+		entry.Attributes = append(entry.Attributes, opaqueAttribute, "y")
 	}
 	switch fileType {
 	case unix.S_IFDIR, unix.S_IFREG:
