@@ -98,6 +98,8 @@ const (
 	FrameGeneration
 	// FrameArchiveJob carries a JSON ArchiveJob from an agent to a proxy, which has sent it a null one to ask for jobs.
 	FrameArchiveJob
+	// FrameDecoys carries the JSON RunningDecoys of a decoy host to a new incarnation of its agent.
+	FrameDecoys
 )
 
 // Flags in the type byte of a frame on a lane.

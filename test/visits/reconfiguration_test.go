@@ -2,6 +2,7 @@ package visits
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -16,6 +17,29 @@ func replaceInFile(t *testing.T, path, text, replacement string) {
 	testenv.RequireNoError(t, err)
 	expectContains(t, string(content), text)
 	testenv.RequireNoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(string(content), text, replacement)), 0o644))
+}
+
+func TestAddedDecoysGetNoSessionUntilTheirHostRunsThem(t *testing.T) {
+	t.Parallel()
+	v := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
+	expectPendingRestart := func(host, reason string) {
+		output, _ := exec.CommandContext(t.Context(), v.Binary, "health", "agent-1", "--dir", v.Directory).CombinedOutput()
+		expectContains(t, string(output), "decoy host "+host+" does not "+reason)
+		testenv.RequireNoError(t, v.Restart(host))
+	}
+	v.applyChange(t, func(f deploymentFiles) {
+		host := &f.Agents[0].Hosts[len(f.Agents[0].Hosts)-1]
+		host.Decoys = append(host.Decoys, config.Decoy{Name: "added", Count: 8, Tier: "full", Persona: "lab", Protocols: []string{"ssh"}})
+	})
+	for index := range 8 {
+		v.withSource(index).expectOnce(trigger, triggerReply)
+	}
+	v.applyChange(t, func(f deploymentFiles) { f.findDecoy("added").Count = 1 })
+	expectPendingRestart("full-host-1", "run the full decoy added-1")
+	v.RunCLI(t, "health", "--wait", "2m")
+	v.applyChange(t, func(f deploymentFiles) { f.findDecoy("full-1").Protocols = []string{"ssh", "modbus"} })
+	expectPendingRestart("full-host-1", "serve modbus on the decoy full-1")
+	v.RunCLI(t, "health", "--wait", "2m")
 }
 
 func TestFullMachineFollowsItsLimitAndItsPersonasKernel(t *testing.T) {

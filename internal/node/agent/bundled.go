@@ -80,6 +80,11 @@ func (b *bundledBackend) HandleFrame(frame link.Frame) error {
 			go b.sendReturnTTL()
 		}
 		return err
+	case link.FrameDecoys:
+		var reported link.RunningDecoys
+		err := frame.Decode(link.FrameDecoys, &reported)
+		b.table.updateHosts(func() { b.host.runningDecoys = reported })
+		return err
 	case link.FrameRetainedSlots:
 		return b.adoptSlots(frame)
 	case link.FrameGeneration:

@@ -52,6 +52,8 @@ type hostState struct {
 	canSuspend        bool
 	canShutDown       bool
 	suspendedSlots    map[uint64]*slot // by id
+	// runningDecoys is the latest report of a bundled host, or nil.
+	runningDecoys link.RunningDecoys
 	// owesSlotList is set while the host may have retained slots that the table lacks.
 	owesSlotList bool
 	// awaitedSlots has the slots that the host has presumably saved, and whether their visits had departed. Their logins wait for it until restartDeadline.

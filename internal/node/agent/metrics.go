@@ -71,6 +71,9 @@ func (l *leaseTable) checkHosts() error {
 		if !host.isAvailableLocked() {
 			return fmt.Errorf("decoy host %s: contained is %t and ready is %t", host.Name, host.contained, host.ready)
 		}
+		if err := host.checkDecoysLocked(); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 
@@ -79,4 +80,24 @@ func (h *hostState) keepDecoys(settings config.DecoyHost) config.DecoyHost {
 	}
 	settings.Decoys = entries
 	return settings
+}
+
+// isRunningLocked is false for a decoy that the inventory has added since its host's start.
+func (d *decoyState) isRunningLocked() bool {
+	return d.host.runningDecoys == nil || d.host.runningDecoys[d.Name].Tier == d.Tier
+}
+
+// checkDecoysLocked reports a decoy, or a protocol of one, that only a restart of the host adds.
+func (h *hostState) checkDecoysLocked() error {
+	for _, member := range h.decoys {
+		if !member.isRunningLocked() {
+			return fmt.Errorf("decoy host %s does not run the %s decoy %s: restart it with the current deployment file", h.Name, member.Tier, member.Name)
+		}
+		for _, name := range member.Protocols {
+			if h.runningDecoys != nil && !slices.Contains(h.runningDecoys[member.Name].Protocols, name) {
+				return fmt.Errorf("decoy host %s does not serve %s on the decoy %s: restart it with the current deployment file", h.Name, name, member.Name)
+			}
+		}
+	}
+	return nil
 }

@@ -39,7 +39,7 @@ func (l *leaseTable) buildStatus() (link.Status, <-chan struct{}) {
 	defer l.mutex.Unlock()
 	status := link.Status{Loads: make(map[string]link.Load, len(l.decoys))}
 	for name, member := range l.decoys {
-		if member.host.isAvailableLocked() {
+		if member.host.isAvailableLocked() && member.isRunningLocked() {
 			status.Loads[name] = member.getLoadLocked()
 		}
 	}

@@ -7,7 +7,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -188,7 +190,10 @@ func (h *Host) Serve(stopped context.Context, listener net.Listener) {
 	link.Serve(ctx, listener, func(ctx context.Context, control *link.Control) link.Handler {
 		handler := &agentHandler{ctx: ctx, host: h, control: control, workers: &workers}
 		h.incarnations.addIncarnation(ctx, control)
-		workers.Go(func() { control.Send(link.FrameReportAck, nil) })
+		workers.Go(func() {
+			control.Send(link.FrameDecoys, h.listDecoys())
+			control.Send(link.FrameReportAck, nil)
+		})
 		if h.hasFullMachine() {
 			workers.Go(func() {
 				// An agent that adopted slots before this report would evict them, and without suspension.
@@ -201,6 +206,18 @@ func (h *Host) Serve(stopped context.Context, listener net.Listener) {
 		return handler
 	})
 	h.saveRetainedSlots()
+}
+
+func (h *Host) listDecoys() link.RunningDecoys {
+	running := link.RunningDecoys{}
+	for name, listed := range h.members {
+		if listed.machine != nil {
+			running[name] = link.RunningDecoy{Tier: protocol.Full, Protocols: listed.machine.Protocols()}
+		} else {
+			running[name] = link.RunningDecoy{Tier: protocol.Cheap, Protocols: slices.Collect(maps.Keys(listed.emulators))}
+		}
+	}
+	return running
 }
 
 // Close stops the machines and completes the stand-ins' journal.

@@ -31,6 +31,9 @@ func (c *eventCounter) HandleFrame(frame link.Frame) error {
 		c.client.Send(link.FrameReportAck, c.storedID)
 		return nil
 	}
+	if frame.Type == link.FrameDecoys {
+		return nil
+	}
 	report, err := link.DecodeReport(frame.Payload)
 	c.firstID.CompareAndSwap(0, report.ID)
 	c.Add(1)
