@@ -20,7 +20,7 @@ import (
 func newDrainCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drain NAME",
-		Short: "Send no new sessions to a cell, a proxy, a decoy or an agent's decoys, and let its sessions continue",
+		Short: "Send no new sessions to a proxy, a decoy, an agent's decoys or a cell with its decoys, and let its sessions continue",
 		Args:  cobra.ExactArgs(1),
 	}
 	flags := addDeploymentFlags(command)
@@ -51,9 +51,43 @@ func newDrainCommand() *cobra.Command {
 				return err
 			}
 		}
-		return nil
+		if node.Name != "" {
+			return nil
+		}
+		return cluster.waitForCellAgents(command, name)
 	}
 	return command
+}
+
+// waitForCellAgents returns once the cell's own agents have no slot, and no proxy needs its nodes as owners.
+func (c *clusterClient) waitForCellAgents(command *cobra.Command, cellName string) error {
+	for _, agent := range c.deployment.Agents {
+		if agent.Cell != cellName {
+			continue
+		}
+		if err := (monitorClient{node: agent.Node, credentials: c.credentials}).waitForNoLeases(command); err != nil {
+			return err
+		}
+	}
+	if !slices.ContainsFunc(c.deployment.ListVisitOwners().ListNames(), func(name string) bool {
+		owner, _ := c.deployment.FindNode(name)
+		return owner.Cell == cellName
+	}) {
+		return nil
+	}
+	fmt.Fprintf(command.OutOrStdout(), "Logins need the cell's owners of visits for at least return_ttl (%s) after its drain.\n", c.deployment.ReturnTTL)
+	for _, proxy := range c.deployment.Proxies {
+		for client := (monitorClient{node: proxy.Node, credentials: c.credentials}); proxy.Cell != cellName; time.Sleep(time.Second) {
+			count, err := client.sumGauges(command.Context(), "visit_former_owners")
+			if err != nil {
+				return fmt.Errorf("ask %s for its former owners: %w", proxy.Name, err)
+			}
+			if count == 0 {
+				break
+			}
+		}
+	}
+	return nil
 }
 
 // waitUntilDrained asks the proxy for its sessions. A switch lacks idle flows after

@@ -51,6 +51,17 @@ func NewClient(dial DialFunc) *Client {
 	return c
 }
 
+// CountFormerOwners returns the number of earlier inventories whose owners a login still needs.
+func (c *Client) CountFormerOwners() (count int) {
+	inventories := *c.inventories.Load()
+	for _, former := range inventories[:len(inventories)-1] {
+		if !former.isExpired() && !former.IsEqual(Owners{}) {
+			count++
+		}
+	}
+	return count
+}
+
 // Observe returns a member that is no connection of the visit: it never has the token, and does not keep the visit.
 func (c *Client) Observe(key Key) *Member {
 	binding := protocol.Binding{Source: netip.AddrPortFrom(key.Source, 0), Target: netip.AddrPortFrom(key.Target, 0), Protocol: key.Protocol}

@@ -54,6 +54,17 @@ func startCluster(t testing.TB, options lab.Options) *cluster {
 	return &cluster{Lab: running, unused: status.Services}
 }
 
+func startDetachedLab(t *testing.T, binary, directory string, arguments ...string) *cluster {
+	if output, err := exec.Command(binary, slices.Concat([]string{"lab"}, arguments, []string{"--dir", directory, "--detach"})...).CombinedOutput(); err != nil {
+		t.Fatalf("%s lab %q: %v\n%s", binary, arguments, err, output)
+	}
+	opened, err := lab.Open(directory)
+	testenv.RequireNoError(t, err)
+	status, err := opened.Status()
+	testenv.RequireNoError(t, err)
+	return &cluster{Lab: labtest.Adopt(t, opened, binary), unused: status.Services}
+}
+
 // visitor is one source at one public address.
 type visitor struct {
 	*cluster

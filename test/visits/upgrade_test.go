@@ -6,9 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -24,17 +22,6 @@ var releaseDirectory = flag.String("releases", "", "directory with release-COMMI
 
 func getReleaseBinary(commit string) string {
 	return filepath.Join(*releaseDirectory, "release-"+commit, "decoysplice")
-}
-
-func startDetachedLab(t *testing.T, binary, directory string, arguments ...string) *cluster {
-	if output, err := exec.Command(binary, slices.Concat([]string{"lab"}, arguments, []string{"--dir", directory, "--detach"})...).CombinedOutput(); err != nil {
-		t.Fatalf("%s lab %q: %v\n%s", binary, arguments, err, output)
-	}
-	opened, err := lab.Open(directory)
-	testenv.RequireNoError(t, err)
-	status, err := opened.Status()
-	testenv.RequireNoError(t, err)
-	return &cluster{Lab: labtest.Adopt(t, opened, binary), unused: status.Services}
 }
 
 func TestVisitsOfTheReleaseKeepTheirFiles(t *testing.T) {
@@ -118,7 +105,7 @@ func TestVisitsOfTheReleaseKeepTheirLogsAndArchives(t *testing.T) {
 	testenv.RequireNoError(t, c.Down())
 	testenv.RequireNoError(t, os.RemoveAll(lost.listDirectories()[0]))
 
-	*c.Lab = *startDetachedLab(t, binary, directory, "start").Lab
+	c.Lab = startDetachedLab(t, binary, directory, "start").Lab
 	expectUnchanged := func() {
 		reads.expectUnchanged()
 		expectContains(t, devices[0].runMbpoll(), "[1]: \t7")

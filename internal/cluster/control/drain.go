@@ -71,13 +71,19 @@ func (s *Settings) setDrains(previous Settings, changes map[string]bool, deploym
 	}
 	requested := slices.Sorted(slices.Values(slices.DeleteFunc(names, isActive)))
 	s.Drained, s.DrainRequests, s.DrainExemptions = requested, nil, nil
+	cells := listDrainableCells(deployment)
 	for _, agent := range deployment.Agents {
-		if !slices.Contains(requested, agent.Name) {
+		groupNames := []string{agent.Name}
+		if slices.Contains(cells, agent.Cell) {
+			groupNames = append(groupNames, agent.Cell)
+		}
+		if !slices.ContainsFunc(groupNames, func(name string) bool { return slices.Contains(requested, name) }) {
 			continue
 		}
+		isRepeated := slices.ContainsFunc(groupNames, func(name string) bool { return changes[name] })
 		s.Drained, s.DrainRequests = expandAgent(s.Drained, agent), requested
 		for _, name := range listDecoyNames(agent) {
-			if !changes[agent.Name] && !changes[name] && (isUndone(name) || slices.Contains(previous.DrainExemptions, name)) {
+			if !isRepeated && !changes[name] && (isUndone(name) || slices.Contains(previous.DrainExemptions, name)) {
 				s.DrainExemptions = append(s.DrainExemptions, name)
 			}
 		}

@@ -95,6 +95,7 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	s.startVisits(ctx, credentials)
 	s.visits.GetMachine = s.getNodeMachine
 	s.registerMetrics(nodeMonitor)
+	nodeMonitor.AddGauge("visit_former_owners", "Earlier sets of owners that logins still need.", func() float64 { return float64(s.visits.CountFormerOwners()) })
 	s.archiver = slotarchive.NewArchiver(ctx, s.visits, s.decoys, s.metrics.archives.Increment)
 
 	group, ctx := errgroup.WithContext(ctx)
