@@ -99,7 +99,7 @@ func (l *Lab) Wait(ctx context.Context) error { return l.signalAndWait(ctx, 0) }
 
 func (l *Lab) signalAndWait(ctx context.Context, signal unix.Signal) error {
 	pidfd, err := unix.PidfdOpen(l.supervisorPID, 0)
-	if errors.Is(err, unix.ESRCH) {
+	if errors.Is(err, unix.ESRCH) || errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EINVAL) { // The last two mean that a thread has reused the PID.
 		return nil
 	}
 	if err != nil {
