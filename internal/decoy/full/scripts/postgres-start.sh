@@ -1,8 +1,10 @@
 # shellcheck disable=SC2154 # postgres-client.sh sets those variables.
+# At a late start, the visit may have removed the log of the server that it has seen running.
+: 2>/dev/null >"$log" || log=/dev/null
 env --ignore-environment PATH="$PATH" LANG=C.UTF-8 "$PROGRAM" -D "$data" >"$log" 2>&1 &
 server_pid=$!
 exec 3<> <(:) # never readable, so that read sleeps without a fork
-until [[ -s $log && $(<"$log") == *'ready to accept connections'* ]]; do
+until [[ -s $data/postmaster.pid && $(<"$data/postmaster.pid") == *ready* ]]; do
 	kill -0 $server_pid || { tail "$log"; exit 1; }
 	read -t 0.01 -u 3 || true
 done
