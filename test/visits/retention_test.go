@@ -1,7 +1,11 @@
 package visits
 
 import (
+	"os"
+	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,10 +37,10 @@ func TestEvictedVisitIsRefused(t *testing.T) {
 	t.Parallel()
 	const sessionLimit, retentionLimit = 2, 20
 	failpoints := labtest.BuildWithFailpoints(t)
-	failpoints.Override("slot-store-size", 16<<20)
-	failpoints.Override("snapshot-memory-size", 3<<19)
+	failpoints.Override("slot-store-size", 4<<20)
+	failpoints.Override("snapshot-memory-size", 3<<20)
 	v := startCluster(t, lab.Options{Binary: failpoints.Binary, AgentCount: 1, FullCount: 1, FullSessionLimit: sessionLimit, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
-	// The disk takes 2 MiB of each slot. The rest of this one's archive passes through memory, and that of v is too large.
+	// The disk takes 2 MiB of an evicted slot, and 0.5 MiB of a snapshot. The rest of this one's archive passes through memory, and that of v is too large.
 	archived := v.withSource(2 * retentionLimit)
 	archived.expectOnce(trigger+"; head -c 3M /dev/urandom > /tmp/large", triggerReply)
 	archived.waitUntilLogged(`"source":"`+archived.source.String()+":", `"end_time"`)
@@ -57,6 +61,32 @@ func TestEvictedVisitIsRefused(t *testing.T) {
 	for index := 1; index < retentionLimit+2; index += retentionLimit / 2 {
 		v.withSource(index).expectOnce("cat /tmp/f", "content")
 	}
+}
+
+// The slot exceeds the 2 MiB of an ordinary suspension, and the 3.5 MiB of a snapshot.
+func TestLargeSlotWithoutAnArchiveIsSuspendedAsALastResort(t *testing.T) {
+	t.Parallel()
+	const sessionLimit, retentionLimit = 1, 10
+	failpoints := labtest.BuildWithFailpoints(t)
+	failpoints.Override("slot-store-size", 16<<20)
+	failpoints.Override("snapshot-memory-size", 3<<19)
+	v := startCluster(t, lab.Options{Binary: failpoints.Binary, AgentCount: 1, FullCount: 1, FullSessionLimit: sessionLimit, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
+	v.expectOnce(trigger+"; head -c 4M /dev/urandom > /tmp/large", triggerReply)
+	v.waitUntilLogged(`"source":"`+v.source.String()+":", `"end_time"`)
+	isEvicted := func() bool {
+		paths, _ := filepath.Glob(filepath.Join(v.Directory, "data/full-host-1/slots/*.slot"))
+		return strings.Contains(string(v.readNodeLog("agent-1")), "slot was reset") || slices.ContainsFunc(paths, func(path string) bool {
+			status, err := os.Stat(path)
+			return err == nil && status.Size() > 4<<20
+		})
+	}
+	for index := 1; index <= 2*retentionLimit && !isEvicted(); index++ {
+		writer := v.withSource(index)
+		writer.expectOnce("echo content > /tmp/f; "+startDaemon+trigger, triggerReply)
+		writer.waitUntilLogged(`"source":"`+writer.source.String()+":", `"end_time"`)
+	}
+	testenv.WaitUntil(t, "the large slot has been evicted", isEvicted)
+	v.expectOnce("wc -c < /tmp/large", "4194304")
 }
 
 func TestDepartedVisitSurvivesWhileASlowerDecoyHasFreeSlots(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -255,10 +256,16 @@ func (s *sandboxService) startRestoredSlot(ctx context.Context, box *sandbox.San
 	return slot, nil
 }
 
+// ErrLayerReplaced reports that a saved slot can never be restored on this host.
+var ErrLayerReplaced = errors.New("the layer has been removed or replaced")
+
 func openSavedLayers(versions []layerVersion) (layers []*sandbox.Layer, err error) {
 	for _, expected := range versions {
-		if actual, _ := describeLayer(expected.Path); actual != expected {
-			return nil, fmt.Errorf("the layer %s has been removed or replaced", expected.Path)
+		switch actual, err := describeLayer(expected.Path); {
+		case err != nil && !errors.Is(err, fs.ErrNotExist):
+			return nil, err
+		case actual != expected:
+			return nil, fmt.Errorf("%w: %s", ErrLayerReplaced, expected.Path)
 		}
 		layer, err := sandbox.OpenLayer(expected.Path)
 		if err != nil {

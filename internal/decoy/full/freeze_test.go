@@ -2,6 +2,7 @@ package full
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -75,4 +76,26 @@ func TestSnapshotStopsOnlyTheSleepersThatHaveWoken(t *testing.T) {
 	}
 	takeSnapshot(t, slot)
 	client.expectOutput(readSwitches, expected)
+}
+
+// An open that waits for a lease takes 45 s.
+func TestLeasesFailASnapshotAtOnce(t *testing.T) {
+	t.Parallel()
+	machine, binding := startMachine(t, Options{}), newBinding("ssh", "root")
+	slot := acquireSlot(t, machine, binding)
+	holder := openShell(t, slot, binding)
+	holder.startChannel(shell.Setup{}, shell.KindExec, `exec perl -e '$| = 1; $SIG{IO} = "IGNORE";
+		open($files[$_], ">", "/dev/shm/$_") && fcntl($files[$_], 1024, 1) or die for 0 .. 2; print "leased"; <STDIN>;
+		print "leases ", join "", map { 0 + fcntl($_, 1025, 0) } @files'`)
+	holder.readUntil("leased")
+	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+	defer cancel()
+	err := decoy.ErrSnapshotTorn
+	for errors.Is(err, decoy.ErrSnapshotTorn) {
+		err = slot.(decoy.SnapshotSlot).WriteSnapshot(ctx, true, io.Discard)
+	}
+	expectMatch(t, fmt.Sprint(err), "holds a lease")
+	holder.send(shell.KindData, 0, "\n")
+	expectMatch(t, holder.readExchange()[shell.KindData], "^leases 000$") // Each is being downgraded to a read lease.
+	takeSnapshot(t, slot)
 }

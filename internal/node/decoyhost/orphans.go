@@ -122,7 +122,7 @@ func (r *recoveryRecord) loadContent() error {
 
 // saveRecord returns the path of a new archive. orphan is nil if record has no socket.
 func (s *slotStore) saveRecord(ctx context.Context, record *recoveryRecord, orphan *sandbox.Orphan) (string, error) {
-	return s.writeArchive(record.content.Header, func(archive io.Writer) error {
+	return s.writeArchive(record.content.Header, true, func(archive io.Writer) error {
 		ctx, cancel := context.WithTimeout(ctx, archiveTimeout) // The wait for an encoder does not count.
 		defer cancel()
 		return full.RecoverSlot(ctx, record.content.State, orphan, func(write func(io.Writer) error) error { return write(archive) })

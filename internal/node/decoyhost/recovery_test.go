@@ -31,14 +31,14 @@ func TestRecoveryRollsNoSlotBack(t *testing.T) {
 			testenv.RequireNoError(t, record.WriteState([]byte("second")))
 		}, []string{"second"}},
 		"later archive": {func(t *testing.T, store *slotStore, record *recoveryRecord) {
-			_, err := store.writeArchive(record.content.Header, func(archive io.Writer) error {
+			_, err := store.writeArchive(record.content.Header, false, func(archive io.Writer) error {
 				_, err := io.WriteString(archive, "archived")
 				return err
 			})
 			testenv.RequireNoError(t, err)
 		}, []string{"archived"}},
 		"earlier archive": {func(t *testing.T, store *slotStore, record *recoveryRecord) {
-			_, err := store.writeArchive(record.content.Header, func(io.Writer) error { return nil })
+			_, err := store.writeArchive(record.content.Header, false, func(io.Writer) error { return nil })
 			testenv.RequireNoError(t, err)
 			testenv.RequireNoError(t, record.WriteState([]byte("second")))
 		}, []string{"second"}},

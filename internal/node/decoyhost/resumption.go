@@ -98,6 +98,7 @@ func (s *suspendableSlot) restoreArchive() error {
 		return err
 	})
 	if err != nil {
+		s.isLost.Store(isArchiveLost(s.archivePath, err))
 		return err
 	}
 	s.isSuspended.Store(false)

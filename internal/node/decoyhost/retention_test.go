@@ -66,7 +66,7 @@ func TestRaisedReturnTTLAppliesToExistingSlots(t *testing.T) {
 		for id := range uint64(2) {
 			handler.registerSlot(refusingSlot{}, link.OpenRequest{Decoy: "full", SlotID: id, ReturnTTL: time.Second})
 		}
-		_, err := h.store.writeArchive(handler.findSlot(0).header, func(io.Writer) error { return nil })
+		_, err := h.store.writeArchive(handler.findSlot(0).header, false, func(io.Writer) error { return nil })
 		testenv.RequireNoError(t, err)
 		h.retainSlot(handler.findSlot(0))
 		testenv.RequireNoError(t, handler.HandleFrame(link.Frame{Type: link.FrameReturnTTL, Payload: fmt.Append(nil, int64(raisedTTL))}))

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,8 @@ const (
 	// An archive takes at most an eighth of the remaining space, so that large ones leave room
 	// for small ones, and concurrent writers stay within it.
 	archiveDivisor, writerLimit = 8, 4
+	// An archive whose slot would otherwise be destroyed takes up to half, one at a time.
+	lastResortDivisor = 2
 	// windowSize bounds the memory of an encoder and of a decoder.
 	windowSize = 1 << 20
 )
@@ -52,8 +55,11 @@ type slotStore struct {
 	directory string
 	lock      *os.File
 	usedSize  atomic.Int64
+	// lastResortMutex is held by the writer that exceeds the limit of archiveDivisor, until usedSize has its archive.
+	lastResortMutex sync.Mutex
 	// A suspension takes an encoder while it holds its slot, and a snapshot before it does.
 	encoders, snapshotEncoders chan *zstd.Encoder
+	snapshotTurns              sourceTurns
 	snapshotMemory             *semaphore.Weighted
 }
 
@@ -111,7 +117,7 @@ func measureFile(path string) int64 {
 }
 
 // writeArchive does not sync: a power loss ends the slots in memory too.
-func (s *slotStore) writeArchive(header archiveHeader, write func(io.Writer) error) (path string, err error) {
+func (s *slotStore) writeArchive(header archiveHeader, isLastResort bool, write func(io.Writer) error) (path string, err error) {
 	encoder := <-s.encoders
 	defer func() { s.encoders <- encoder }()
 	file, limit, err := s.createPartialFile(fmt.Sprint(header.Description.ID))
@@ -119,7 +125,9 @@ func (s *slotStore) writeArchive(header archiveHeader, write func(io.Writer) err
 		return "", err
 	}
 	defer os.Remove(file.Name())
-	if err := errors.Join(encodeArchive(&limitedWriter{output: file, limit: limit}, encoder, header, write), file.Close()); err != nil {
+	output := &limitedWriter{output: file, limit: limit, store: s, mayRaiseLimit: isLastResort}
+	defer output.finishWriting()
+	if err := errors.Join(encodeArchive(output, encoder, header, write), file.Close()); err != nil {
 		return "", err
 	}
 	path = strings.TrimSuffix(file.Name(), partialSuffix) + archiveSuffix
@@ -132,13 +140,21 @@ func (s *slotStore) writeArchive(header archiveHeader, write func(io.Writer) err
 
 // createPartialFile returns a file with partialSuffix, which the caller closes and removes, and the size that it may reach.
 func (s *slotStore) createPartialFile(prefix string) (_ *os.File, limit int64, _ error) {
+	remainingSize, err := s.measureRemainingSize()
+	if err != nil {
+		return nil, 0, err
+	}
+	file, err := os.CreateTemp(s.directory, prefix+"-*"+partialSuffix)
+	return file, remainingSize / archiveDivisor, err
+}
+
+func (s *slotStore) measureRemainingSize() (int64, error) {
 	var disk unix.Statfs_t
 	if err := unix.Statfs(s.directory, &disk); err != nil {
-		return nil, 0, os.NewSyscallError("statfs", err)
+		return 0, os.NewSyscallError("statfs", err)
 	}
 	capacity := min(failpoint.Override("slot-store-size", int64(maxStoreSize)), int64(disk.Blocks)*disk.Bsize/fileSystemDivisor)
-	file, err := os.CreateTemp(s.directory, prefix+"-*"+partialSuffix)
-	return file, min(capacity-s.usedSize.Load(), int64(disk.Bavail)*disk.Bsize) / archiveDivisor, err
+	return min(capacity-s.usedSize.Load(), int64(disk.Bavail)*disk.Bsize), nil
 }
 
 func encodeArchive(output io.Writer, encoder *zstd.Encoder, header archiveHeader, write func(io.Writer) error) error {
@@ -154,13 +170,32 @@ func encodeArchive(output io.Writer, encoder *zstd.Encoder, header archiveHeader
 	return cmp.Or(err, encoder.Close())
 }
 
+// limitedWriter must end with finishWriting.
 type limitedWriter struct {
 	output      io.Writer
 	size, limit int64
+	store       *slotStore
+	// With mayRaiseLimit, the limit of lastResortDivisor follows the first one. hasRaisedLimit is set from then on.
+	mayRaiseLimit, hasRaisedLimit bool
+}
+
+func (w *limitedWriter) finishWriting() {
+	if w.hasRaisedLimit {
+		w.store.lastResortMutex.Unlock()
+	}
 }
 
 func (w *limitedWriter) Write(data []byte) (int, error) {
-	if w.size += int64(len(data)); w.size > w.limit {
+	if w.size += int64(len(data)); w.size > w.limit && w.mayRaiseLimit && !w.hasRaisedLimit {
+		w.store.lastResortMutex.Lock()
+		w.hasRaisedLimit = true
+		remainingSize, err := w.store.measureRemainingSize()
+		if err != nil {
+			return 0, err
+		}
+		w.limit = remainingSize / lastResortDivisor
+	}
+	if w.size > w.limit {
 		return 0, fmt.Errorf("the archive exceeds the %d bytes that the disk has for it", w.limit)
 	}
 	return w.output.Write(data)

@@ -25,6 +25,11 @@ func (a *agentHandler) openSnapshot(ctx context.Context, request link.OpenReques
 	if request.IsEarly && !slot.isAtRest(ctx) {
 		return nil, link.ErrSlotInUse
 	}
+	endTurn, err := store.snapshotTurns.waitForTurn(ctx, slot.header.Binding.Source.Addr())
+	if err != nil {
+		return nil, err
+	}
+	defer endTurn()
 	var encoder *zstd.Encoder
 	select {
 	case encoder = <-store.snapshotEncoders:
@@ -56,9 +61,11 @@ func (s *suspendableSlot) writeSnapshot(idleSession link.Ownership, output io.Wr
 	generation = s.getStoredGenerationLocked()
 	if path := s.archivePath; s.resident == nil && path != "" {
 		s.mutex.Unlock() // An archive never changes.
-		return generation, readArchive(path, func(header archiveHeader, archive *bufio.Reader) error {
+		err = readArchive(path, func(header archiveHeader, archive *bufio.Reader) error {
 			return s.machine.ConvertArchive(ctx, header.Binding, archive, output)
 		})
+		s.noteConversionResult(path, err)
+		return generation, err
 	}
 	defer s.mutex.Unlock()
 	source, isSupported := s.resident.(decoy.SnapshotSlot)

@@ -51,7 +51,7 @@ type suspendableSlot struct {
 	// useTime is the Unix time in nanoseconds at which the latest use ended.
 	useTime     atomic.Int64
 	isSuspended atomic.Bool
-	// isLost is set if the slot was shut down and could not be saved.
+	// isLost is set if the slot was shut down and could not be saved, or if its archive is damaged.
 	isLost atomic.Bool
 
 	// mutex is held during a move and a snapshot. A slot has neither resident nor archivePath once it is closed.
@@ -67,10 +67,10 @@ type suspendableSlot struct {
 // suspend succeeds if the slot is on disk afterwards. With isForced, a slot that has state
 // outside its files is shut down, and is lost if even that fails.
 func (s *suspendableSlot) suspend(isForced bool) error {
-	err := s.saveWhenIdle()
+	err := s.saveWhenIdle(isForced)
 	if err != nil && isForced {
 		slog.Info("shutting a visit's slot down", "session", s.header.Binding.SessionID, "reason", err)
-		err = s.saveResident(true)
+		err = s.saveResident(true, true)
 	}
 	if err == nil && isForced && s.isLost.Load() {
 		return errors.New("an earlier shutdown could not save the slot")
@@ -78,9 +78,9 @@ func (s *suspendableSlot) suspend(isForced bool) error {
 	return err
 }
 
-func (s *suspendableSlot) saveWhenIdle() error {
+func (s *suspendableSlot) saveWhenIdle(isLastResort bool) error {
 	for deadline := time.Now().Add(exitTimeout); ; time.Sleep(exitPollInterval) {
-		err := s.saveResident(false)
+		err := s.saveResident(false, isLastResort)
 		mayBeExiting := s.useCount.Load() > 0 || time.Since(time.Unix(0, s.useTime.Load())) < exitTimeout
 		if !errors.Is(err, decoy.ErrSlotBusy) || !mayBeExiting || time.Now().After(deadline) {
 			return err
@@ -88,7 +88,7 @@ func (s *suspendableSlot) saveWhenIdle() error {
 	}
 }
 
-func (s *suspendableSlot) saveResident(isForced bool) error {
+func (s *suspendableSlot) saveResident(mayShutDown, isLastResort bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	savable, isSavable := s.resident.(decoy.SavableSlot)
@@ -104,16 +104,17 @@ func (s *suspendableSlot) saveResident(isForced bool) error {
 	defer cancel()
 	save := savable.Save
 	rebootable, isRebootable := s.resident.(decoy.RebootableSlot)
-	if isForced = isForced && isRebootable; isForced {
+	isShutDown := mayShutDown && isRebootable
+	if isShutDown {
 		save = rebootable.ShutDown
 	}
 	err := save(ctx, func(write func(io.Writer) error) (err error) {
 		if err = s.discardArchiveLocked(); err == nil {
-			s.archivePath, err = s.store.writeArchive(s.getHeader(), write)
+			s.archivePath, err = s.store.writeArchive(s.getHeader(), isLastResort, write)
 		}
 		return err
 	})
-	if err != nil && !isForced {
+	if err != nil && !isShutDown {
 		return err
 	}
 	if err := s.closeResidentLocked(); err != nil {

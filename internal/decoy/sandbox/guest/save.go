@@ -62,7 +62,7 @@ func (g *guest) writeArchive(pipe int, w archiveWriter) (err error) {
 	for _, name := range archivedMounts {
 		err = errors.Join(err, w.writeTree(unix.AT_FDCWD, "/"+name))
 	}
-	return errors.Join(err, w.output.Flush())
+	return errors.Join(err, w.leaseErr, w.output.Flush())
 }
 
 // isHiddenByUpperLayer reports whether a whiteout, another file or an opaque directory hides the layers' name, which upper lacks as a directory.
@@ -131,6 +131,8 @@ type archiveWriter struct {
 	upper        int
 	// mergedDirectory is that of control.Snapshot until it is written, and mergedRoot meanwhile.
 	mergedDirectory, mergedRoot string
+	// leaseErr is set if a file was left out, because a program holds a write lease on it.
+	leaseErr error
 }
 
 func (w *archiveWriter) writeTree(parent int, name string) error {
@@ -214,7 +216,11 @@ func isInitialDevice(name string, number uint64) bool {
 
 // writeContents writes the entry of a directory or a regular file, and what that holds.
 func (w *archiveWriter) writeContents(entry control.ArchiveEntry) error {
-	file, err := os.OpenFile(entry.Path, os.O_RDONLY|unix.O_NOATIME, 0)
+	file, err := os.OpenFile(entry.Path, os.O_RDONLY|unix.O_NOATIME|unix.O_NONBLOCK, 0)
+	if errors.Is(err, unix.EWOULDBLOCK) { // The walk continues, so that the kernel ends all leases within one lease-break-time.
+		w.leaseErr = fmt.Errorf("a program holds a lease on %.200q", entry.Path)
+		return nil
+	}
 	if err != nil {
 		return err
 	}
