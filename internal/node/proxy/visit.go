@@ -222,7 +222,7 @@ func (r *relay) resumeVisit() {
 	v := &r.visit
 	v.member.SetIdentity(v.identity)
 	r.machine.HandleMove()
-	v.hasLapsed, v.mayHaveWritten = true, !r.machine.IsAnswered() || v.isSlotPending && r.machine.MayWriteLater()
+	v.hasLapsed, v.mayHaveWritten = true, !r.machine.IsAnswered()
 	switch {
 	case r.machine.GetTier() == protocol.Cheap:
 		v.member.Fence(r.owner.epoch)

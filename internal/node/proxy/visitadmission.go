@@ -13,12 +13,11 @@ import (
 // RetainLeg implements session.Effects.
 func (e *effects) RetainLeg(id session.LegID) {
 	r, l, v := (*relay)(e), e.legs[id], &e.visit
-	v.mayHaveWritten = v.mayHaveWritten || e.machine.MayWriteLater()
 	if v.slot, v.isDirty = l.request.Slot, false; v.slot == (visit.Slot{}) {
 		l.lease.Retain()
 		l.isRetained = true
 		v.slot, v.isSlotPending = visit.Slot{Decoy: l.lease.Decoy(), SessionID: e.binding.SessionID, Leg: int(id)}, true
-		if v.mayHaveWritten {
+		if r.countsAsWrittenLocked() {
 			v.member.SetDirtySlot(v.slot, e.machine.GetLogVersion())
 			r.recordMarkLocked()
 		} else {
@@ -73,11 +72,18 @@ func (r *relay) announceWriteLocked(input protocol.Message) {
 	}
 }
 
+// countsAsWrittenLocked reports whether the session's slot may have a write. The text of an input cannot show
+// what an attacker's code does. Only a controller's function codes and a generic protocol's read_only are exact.
+func (r *relay) countsAsWrittenLocked() bool {
+	hasKnownReaders := r.getDescriptor().RunsNoAttackerCode || r.settings.readOnlyPatterns[r.binding.Protocol] != nil
+	return !hasKnownReaders || r.visit.mayHaveWritten
+}
+
 // markDirtyLocked reports whether the full primary's outputs need a dirty visit, and asks the owners for that.
 // Even a reader does once the slot has been written, since it may see a later write of a background job.
 func (r *relay) markDirtyLocked() (isNeeded bool) {
 	v, status := &r.visit, r.visit.member.GetStatus()
-	if !v.mayHaveWritten && !v.isDirty && !status.IsDirty() && !status.HasArchive() {
+	if !r.countsAsWrittenLocked() && !v.isDirty && !status.IsDirty() && !status.HasArchive() {
 		return false
 	}
 	if status.Slot != v.slot && status.MissingSlot == v.slot && !status.IsPending {
