@@ -85,12 +85,6 @@ type SnapshotSlot interface {
 	WriteSnapshot(ctx context.Context, hasSession bool, snapshot io.Writer) error
 }
 
-// ProgramSlot is a SnapshotSlot in which programs can outlive a session.
-type ProgramSlot interface {
-	// IsAtRest reports whether none runs, so that a later snapshot would be the same.
-	IsAtRest(ctx context.Context) bool
-}
-
 // RecoveryRecord tells the host's next process about a slot in memory.
 type RecoveryRecord interface {
 	// Listen returns a SOCK_SEQPACKET socket to which that process connects. It precedes WriteState.

@@ -40,11 +40,7 @@ type OpenRequest struct {
 	MinGeneration uint64 `json:"min_generation,omitempty"`
 	// Transfer asks for that slot's snapshot, or for a new slot from one.
 	Transfer Transfer `json:"transfer,omitempty"`
-	// IdleSession permits a snapshot while that leg is the slot's only session, and has no input.
-	IdleSession Ownership `json:"idle_session,omitzero"`
-	// IsEarly permits a snapshot only once the slot's programs have ended.
-	IsEarly bool `json:"early,omitempty"`
-	// Ticket is that of the ArchiveJob which SlotConfirmArchive completes.
+	// Ticket is that of the ArchiveJob on which SlotConfirmArchive or SlotFailArchive reports.
 	Ticket uint64 `json:"ticket,omitempty"`
 	// AccountQuery asks that slot for one message, a JSON protocol.StoredAccount.
 	AccountQuery *protocol.AccountQuery `json:"account_query,omitempty"`
@@ -78,7 +74,7 @@ type OpenRequest struct {
 	Refresh *Refresh `json:"refresh,omitempty"`
 }
 
-// SlotAction changes a retained slot that has no lease.
+// SlotAction changes a retained slot.
 type SlotAction string
 
 const (
@@ -90,6 +86,8 @@ const (
 	SlotDiscard SlotAction = "discard"
 	// SlotConfirmArchive reports that the visit needs no snapshot of the slot's present state.
 	SlotConfirmArchive SlotAction = "confirm_archive"
+	// SlotFailArchive reports that a snapshot could not be taken or stored.
+	SlotFailArchive SlotAction = "fail_archive"
 )
 
 // RetainedSlotBatchSize keeps FrameRetainedSlots within the size of a frame.

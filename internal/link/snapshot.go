@@ -1,13 +1,11 @@
 package link
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"io"
 	"time"
 
-	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/visit"
 )
@@ -29,44 +27,26 @@ const (
 // The repeated request keeps its position, which Binding.StartTime determines.
 var ErrRestoreQueued = errors.New("the restore is queued or in progress")
 
-// ErrSlotInUse is the reason for the refusal of a snapshot of a slot that has, or is about to have, a session.
+// ErrSlotInUse is the reason for the refusal of a snapshot of a slot whose sessions are not idle.
 var ErrSlotInUse = errors.New("the slot is in use")
 
 // ArchiveDelay is the time from a slot's last connection to its ArchiveJob. It saves the
 // snapshots between the connections of a script, and lets the connection's programs end.
-var ArchiveDelay = failpoint.Override("archive-delay", time.Second)
+const ArchiveDelay = time.Second
 
-// ArchiveJob asks a proxy to store the snapshot of an idle slot at its visit's owners.
+// SessionIdleTime is how long no session of a slot must have had a message before a snapshot beside them.
+const SessionIdleTime = 2 * time.Second
+
+// ArchiveJob asks a proxy to store the snapshot of a slot at its visit's owners, if they call the visit dirty.
 type ArchiveJob struct {
 	Slot visit.Slot `json:"slot"`
 	Key  visit.Key  `json:"key"`
-	// Ticket identifies the slot's idle period.
+	// Ticket identifies the slot's latest use.
 	Ticket uint64 `json:"ticket"`
-	// IdleSession and IsEarly are as in OpenRequest. An agent cannot set them.
-	IdleSession Ownership `json:"-"`
-	IsEarly     bool      `json:"-"`
-}
-
-// Ownership identifies a leg until another client takes it over. It is equal on all hops of a routed leg.
-type Ownership struct {
-	LegID uint64 `json:"leg"`
-	Epoch uint32 `json:"epoch"`
-}
-
-// GetOwnership returns the client's own.
-func (l *Leg) GetOwnership() Ownership {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return Ownership{LegID: l.id, Epoch: l.epoch}
-}
-
-// GetOwnership returns the current one of the leg for which Handler.Open got ctx.
-func GetOwnership(ctx context.Context) Ownership {
-	l, ok := ctx.Value(legKey{}).(*serverLeg)
-	if !ok {
-		return Ownership{}
-	}
-	return Ownership{LegID: l.id, Epoch: l.owner.Load().epoch}
+	// HasLease is set if a session may still need the visit's log to replace the slot.
+	HasLease bool `json:"has_lease,omitempty"`
+	// IsRefresh also replaces the archive of a clean visit.
+	IsRefresh bool `json:"refresh,omitempty"`
 }
 
 // GenerationConn is implemented by a session that knows the RetainedSlot.Generation of its slot.

@@ -23,9 +23,6 @@ func (cv *conversation) recordHalfClose(channelNumber uint32) {
 	}
 }
 
-// IsSlotPrivate reports whether the transcript has all inputs of the session's slot. After false, no failover can follow.
-func (cv *conversation) IsSlotPrivate() bool { return !cv.visit.isShared && cv.pinCause == "" }
-
 // isReproducible reports whether a new follower in the primary's tier may match.
 func (cv *conversation) isReproducible() bool {
 	return cv.pinCause == "" && (cv.tier == protocol.Full || !cv.visit.status.HasHiddenWrites) && cv.failover.divergenceCount < peerDivergenceLimit

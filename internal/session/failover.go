@@ -51,12 +51,6 @@ type failoverState struct {
 	earlierDivergenceCount int
 }
 
-// IsTranscriptDeterministic reads the whole transcript. After false, no failover of a slot can follow.
-func (m *Machine) IsTranscriptDeterministic() bool {
-	isDeterministic, _ := m.failures.scanDeterminism()
-	return isDeterministic
-}
-
 // advanceFailover replaces a failed primary within its tier.
 func (fd *failoverDriver) advanceFailover() {
 	if fd.primary != nil {

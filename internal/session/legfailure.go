@@ -31,7 +31,7 @@ func (lf *legFailures) beginFailover(err error) {
 // attacker can expect of a lost slot. Verification cannot show that: a
 // background job or a stored clock value is in no reply.
 func (lf *legFailures) isStateDetermined() bool {
-	if !lf.IsSlotPrivate() {
+	if lf.visit.isShared || lf.pinCause != "" {
 		return false
 	}
 	isDeterministic, hasShownTime := lf.scanDeterminism()

@@ -1,6 +1,7 @@
 package visit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -14,9 +15,22 @@ func (s State) IsDirty() bool { return s.Writer != "" }
 // HasArchive reports whether an archive of a slot has replaced the log.
 func (s State) HasArchive() bool { return s.Archive != Blob{} }
 
+// HasForeignArchive reports whether the visit has an archive that no replay of sessionID reproduces.
+func (s State) HasForeignArchive(sessionID string) bool {
+	return s.HasArchive() && s.SoleWriter != sessionID
+}
+
+// getReplayingWriter returns the session for which logins wait once the slot is gone.
+func (s State) getReplayingWriter() string {
+	if s.IsDirty() || s.IsShared {
+		return s.Writer
+	}
+	return s.SoleWriter
+}
+
 // SetSlot makes next, which has the deltas up to version and all of the session's writes, the visit's
-// slot. It follows the member's appends, and has no effect if the log has another version, if the visit
-// has an archive, or unless State.CanPublish. The log stays until SaveArchive.
+// slot. It follows the member's appends, and has no effect if the log has another version, if
+// State.HasForeignArchive, or unless State.CanPublish. The log stays until SaveArchive.
 func (m *Member) SetSlot(next Slot, version uint64) {
 	m.propose(func(state *State) { state.setSlot(m.session.SessionID, next, version) })
 }
@@ -30,7 +44,7 @@ func (m *Member) SetDirtySlot(next Slot, version uint64) {
 }
 
 func (s *State) setSlot(sessionID string, next Slot, version uint64) {
-	if s.Version == version && !s.Pin.PreventsHandoff(sessionID) && !s.HasArchive() && s.CanPublish(sessionID) {
+	if s.Version == version && !s.Pin.PreventsHandoff(sessionID) && !s.HasForeignArchive(sessionID) && s.CanPublish(sessionID) {
 		s.Slot, s.MissingSlot = next, Slot{}
 	}
 }
@@ -40,14 +54,14 @@ func (s *State) setSlot(sessionID string, next Slot, version uint64) {
 func (m *Member) SetRestoredSlot(next Slot, basis State) {
 	m.propose(func(state *State) {
 		if state.HasArchive() && state.Archive == basis.Archive && !state.IsDirty() && (!state.HasSlot() || state.Slot == basis.Slot) {
-			state.Slot, state.IsShared, state.MissingSlot = next, false, Slot{}
+			state.Slot, state.IsShared, state.MissingSlot, state.SoleWriter = next, false, Slot{}, ""
 		}
 	})
 }
 
 // MarkDirty makes the session a writer if used is the visit's slot, and outdates any archive that
-// is being saved. A connection calls it once it is open in the slot and before its first command,
-// even if the visit is dirty, and again after an archive has been taken under it.
+// is being saved. A connection calls it once it is open in the slot and before its first output,
+// even if the visit is dirty, and again before its first output that follows the start of a snapshot.
 func (m *Member) MarkDirty(used Slot) {
 	m.update(func() {
 		m.refreshViewsLocked() // Most calls change nothing, which only current views can show.
@@ -59,43 +73,50 @@ func (s *State) markDirty(sessionID string, used Slot) {
 	if s.Slot != used {
 		return
 	}
-	if s.addWriter(sessionID); s.IsArchiving {
+	s.addWriter(sessionID)
+	s.outdateSnapshots()
+}
+
+func (s *State) outdateSnapshots() {
+	if s.IsArchiving {
 		s.IsArchiving, s.Generation = false, s.Generation+1
 	}
 }
 
-// ClearDirtyMark undoes the session's MarkDirty, unless another session has marked the slot too. It follows
-// Fence, in a successor that knows that no former owner has sent the attacker a slot's output.
+// ClearDirtyMark undoes the session's MarkDirty and the archives of its slot, unless another session has marked that too.
+// It follows Fence, in a successor that knows that no former owner has sent the attacker a slot's output.
 func (m *Member) ClearDirtyMark() {
 	m.propose(func(state *State) {
-		if state.Writer != m.session.SessionID {
+		if cmp.Or(state.Writer, state.SoleWriter) != m.session.SessionID {
 			return
 		}
-		if state.Writer = ""; !state.HasArchive() {
-			state.MissingSlot = Slot{}
+		if !state.HasForeignArchive(m.session.SessionID) {
+			state.Archive, state.SoleWriter, state.MissingSlot = Blob{}, "", Slot{}
 		}
+		state.Writer = ""
+		state.outdateSnapshots()
 	})
 }
 
-// BeginArchive returns the committed state. If that is dirty and has the slot source, it is a basis for SaveArchive.
+// BeginArchive returns the committed state. If that is written and has the slot source, it is a basis for SaveArchive.
 func (m *Member) BeginArchive(ctx context.Context, source Slot) (State, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.refreshViewsLocked()
-	if state, err := m.readCommittedStateLocked(ctx); err != nil || state.Slot != source || !state.IsDirty() {
+	if state, err := m.readCommittedStateLocked(ctx); err != nil || state.Slot != source || !state.IsWritten() {
 		return state, err
 	}
-	m.proposeLocked(func(state *State) { state.IsArchiving = state.IsArchiving || state.Slot == source })
+	m.proposeLocked(func(state *State) { state.IsArchiving = state.IsArchiving || state.Slot == source && state.IsWritten() })
 	return m.readCommittedStateLocked(ctx)
 }
 
 // SaveArchive streams content to two owners and makes it the visit's archive, which clears IsDirty and
-// frees the log and the previous archive. basis is a result of BeginArchive, after which content was taken
-// from basis.Slot while no connection that has called MarkDirty could run a command there.
+// frees the previous archive. basis is a result of BeginArchive, after which a snapshot of basis.Slot began.
+// It also frees the log, unless only the slot's creator has written, and hasLease is set or that session is a member.
 //
 // It returns ErrConflict if MarkDirty or a change of the slot has intervened, and ErrFull if content
 // exceeds a limit. After the failure of an owner, the next call prefers the others.
-func (m *Member) SaveArchive(ctx context.Context, basis State, content io.Reader) error {
+func (m *Member) SaveArchive(ctx context.Context, basis State, content io.Reader, hasLease bool) error {
 	isCurrent := func(state State) bool {
 		isSameSlot := state.Slot == basis.Slot || state.MissingSlot == basis.Slot
 		return basis.IsArchiving && isSameSlot && state.Generation == basis.Generation && state.Archive == basis.Archive
@@ -106,11 +127,18 @@ func (m *Member) SaveArchive(ctx context.Context, basis State, content io.Reader
 		m.freeBlobs(archive)
 		return err
 	}
+	mayReplay, creator := hasLease || m.GetStatus().IsWriterConnected, basis.Slot.SessionID
 	m.propose(func(state *State) {
-		if isCurrent(*state) {
-			state.Archive, state.Log, state.Writer, state.MissingSlot = archive, deltaLog{}, "", Slot{}
-			state.IsArchiving, state.Generation = false, state.Generation+1
+		if !isCurrent(*state) {
+			return
 		}
+		if mayReplay && !state.HasOtherWriter(creator) && !state.HasForeignArchive(creator) {
+			state.SoleWriter = creator
+		} else {
+			state.SoleWriter, state.Log = "", deltaLog{}
+		}
+		state.Archive, state.Writer, state.MissingSlot = archive, "", Slot{}
+		state.IsArchiving, state.Generation = false, state.Generation+1
 	})
 	m.mutex.Lock()
 	m.waitUntilLocked(ctx, func() bool { return !m.isPendingLocked() })

@@ -167,12 +167,12 @@ func (d *Directory) CountVisits() int {
 }
 
 func (e *entry) isWriterConnected() bool {
-	return e.record.IsWritten() && e.memberCounts[e.record.Writer] > 0
+	return e.record.IsWritten() && e.memberCounts[e.record.getReplayingWriter()] > 0
 }
 
 // awaitsWriter reports whether a member other than c may yet publish the visit's writes.
 func (e *entry) awaitsWriter(c *memberConn) bool {
-	return !e.record.HasSlot() && e.isWriterConnected() && c.SessionID != e.record.Writer
+	return !e.record.HasSlot() && e.isWriterConnected() && c.SessionID != e.record.getReplayingWriter()
 }
 
 // Read blocks until the member's view differs from the previous one. It fails if the owner cannot sync that view.
@@ -249,7 +249,7 @@ func (c *memberConn) applyRequestLocked(next request) {
 	if e.holder != nil {
 		e.holder.changed.Signal()
 	}
-	if !e.record.isEqual(previousRecord) || wasHeld != (e.holder != nil) || c.SessionID == e.record.Writer {
+	if !e.record.isEqual(previousRecord) || wasHeld != (e.holder != nil) || c.SessionID == e.record.getReplayingWriter() {
 		e.signalMembers()
 	}
 }

@@ -49,7 +49,7 @@ func (d *Directory) dismissMembers(caller *call, lost dismissal) error {
 	d.mutex.Lock()
 	for _, e := range d.entries {
 		for c := range e.members {
-			if c.proxyName == lost.Proxy && !c.joinTime.After(lossTime) && c.SessionID != e.record.Writer {
+			if c.proxyName == lost.Proxy && !c.joinTime.After(lossTime) && c.SessionID != e.record.getReplayingWriter() {
 				dismissed = append(dismissed, c)
 			}
 		}

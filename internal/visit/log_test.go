@@ -391,7 +391,7 @@ func TestArchiveReplacesTheLogUnlessACommandIntervenes(t *testing.T) {
 	runOnCluster(t, threeAgents, func(t *testing.T, c *modelCluster) {
 		m, _ := c.enterVisit(t, newBinding(0))
 		defer leaveVisit(m)
-		slot := Slot{Decoy: "full", SessionID: m.binding.SessionID}
+		slot := Slot{Decoy: "full", SessionID: "departed"}
 		version := commitDeltas(t, m, 900_000).Version
 		markDirty := func() State {
 			m.MarkDirty(slot)
@@ -406,14 +406,14 @@ func TestArchiveReplacesTheLogUnlessACommandIntervenes(t *testing.T) {
 		content := make([]byte, 3*chunkSize)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(content) // It never fails.
 		outdated, basis := markDirty(), markDirty()
-		if err := m.SaveArchive(t.Context(), outdated, bytes.NewReader(content)); !errors.Is(err, ErrConflict) {
+		if err := m.SaveArchive(t.Context(), outdated, bytes.NewReader(content), false); !errors.Is(err, ErrConflict) {
 			t.Errorf("an outdated archive has the error %v, expected ErrConflict", err)
 		}
 		truncated := io.MultiReader(bytes.NewReader(content), iotest.ErrReader(io.ErrUnexpectedEOF))
-		if m.SaveArchive(t.Context(), basis, truncated) == nil || !m.GetStatus().IsDirty() {
+		if m.SaveArchive(t.Context(), basis, truncated, false) == nil || !m.GetStatus().IsDirty() {
 			t.Error("a truncated archive was saved")
 		}
-		testenv.RequireNoError(t, m.SaveArchive(t.Context(), basis, bytes.NewReader(content)))
+		testenv.RequireNoError(t, m.SaveArchive(t.Context(), basis, bytes.NewReader(content), false))
 		time.Sleep(time.Second)
 		state, holders := m.GetStatus().State, c.listHolderNames()
 		if stored := c.owners[holders[0]].CountStoredBytes(); state.IsDirty() || len(holders) != copyCount || stored != state.Archive.Size+fileOverhead {

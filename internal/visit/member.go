@@ -65,6 +65,8 @@ type Status struct {
 	IsContended bool
 	// IsAlone is set while the member holds the token of a split visit that has no slot and no other session.
 	IsAlone bool
+	// IsWriterConnected is set while the session that may replace the visit's slot by a replay is a member.
+	IsWriterConnected bool
 	// AppendedVersion is that of the member's latest committed delta.
 	AppendedVersion uint64
 	// AppendErr, such as ErrConflict or ErrFull, is why all later deltas are dropped. The first of them may still commit.
@@ -175,7 +177,7 @@ func (s State) CanPublish(sessionID string) bool {
 // nothing, if the visit can neither start over nor expect another slot of its writer.
 func (m *Member) RemoveSlot(previous Slot, isDestroyed bool) (isRecoverable bool) {
 	m.update(func() {
-		isReplaceable := isDestroyed && slices.ContainsFunc(m.owners, func(owner *ownerLink) bool { return owner.view != nil && owner.view.IsWriterConnected })
+		isReplaceable := isDestroyed && m.isWriterConnectedLocked()
 		if isRecoverable = isReplaceable || m.record.Slot != previous || !m.record.IsWritten(); !isRecoverable {
 			return
 		}
@@ -189,6 +191,10 @@ func (m *Member) RemoveSlot(previous Slot, isDestroyed bool) (isRecoverable bool
 		})
 	})
 	return isRecoverable
+}
+
+func (m *Member) isWriterConnectedLocked() bool {
+	return slices.ContainsFunc(m.owners, func(owner *ownerLink) bool { return owner.view != nil && owner.view.IsWriterConnected })
 }
 
 // RestoreSlot undoes RemoveSlot, unless the writer has set another slot since.
@@ -266,10 +272,10 @@ func (m *Member) synchronizeLocked() {
 	m.sendIntentsLocked()
 	status := Status{
 		State: m.predictStateLocked(), IsPending: m.isPendingLocked(), IsFenced: m.record.isFenced(m.session),
-		HasQuorum:       m.hasQuorumLocked((*ownerLink).isAvailable),
-		IsContended:     m.intent == intentHold && slices.ContainsFunc(m.owners, (*ownerLink).isContended),
-		IsAlone:         m.isAloneLocked(),
-		HasToken:        hasToken,
+		HasQuorum:   m.hasQuorumLocked((*ownerLink).isAvailable),
+		IsContended: m.intent == intentHold && slices.ContainsFunc(m.owners, (*ownerLink).isContended),
+		IsAlone:     m.isAloneLocked(),
+		HasToken:    hasToken, IsWriterConnected: m.isWriterConnectedLocked(),
 		AppendedVersion: m.appends.appendedVersion, AppendErr: m.appends.err, QueuedBytes: m.appends.queuedBytes, RemainingBytes: m.getRemainingBytesLocked(),
 	}
 	status.Version = m.committed.Version

@@ -408,7 +408,7 @@ func (c *modelConnection) archiveSlot(source Slot) {
 		return
 	}
 	c.sleepUpTo(200 * time.Millisecond)
-	err = observer.SaveArchive(c.ctx, basis, strings.NewReader(content))
+	err = observer.SaveArchive(c.ctx, basis, strings.NewReader(content), c.drawInt(2) == 0)
 	if isDestroyed := c.drawInt(2) == 0; isDestroyed && (err == nil || c.drawInt(4) == 0) {
 		c.update(func() { c.slots[basis.Slot] = nil })
 		// A connection may have marked the slot since, and SaveArchive may yet commit.

@@ -66,7 +66,7 @@ func TestPendingArchiveSurvivesTheLossOfEachHolderInTurn(t *testing.T) {
 		testenv.RequireNoError(t, err)
 		saved := make(chan error, 1)
 		c.loseHoldersBeforeCommit(t, m, func() {
-			go func() { saved <- m.SaveArchive(t.Context(), basis, strings.NewReader(content)) }()
+			go func() { saved <- m.SaveArchive(t.Context(), basis, strings.NewReader(content), false) }()
 		})
 		testenv.RequireNoError(t, <-saved)
 		archive := m.OpenArchive(t.Context(), m.GetStatus().Archive)

@@ -41,6 +41,17 @@ func (d *Directory) CountStoredBytes() int64 {
 	return d.usage.totalBytes
 }
 
+func (d *Directory) countDirtyVisits() (count int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, e := range d.entries {
+		if e.record.IsDirty() && e.record.HasSlot() {
+			count++
+		}
+	}
+	return count
+}
+
 // RegisterMetrics adds the gauges of an owner's storage.
 func (d *Directory) RegisterMetrics(registry *monitor.Monitor, isOwner func() bool) {
 	registry.AddGauge("visit_stored_bytes", "Size of the node's copies of visits' logs and archives.", func() float64 { return float64(d.CountStoredBytes()) })
@@ -49,6 +60,7 @@ func (d *Directory) RegisterMetrics(registry *monitor.Monitor, isOwner func() bo
 		defer d.mutex.Unlock()
 		return float64(d.usage.getNodeLimit())
 	})
+	registry.AddGauge("visits_unarchived", "Visits of which the node is an owner, and whose slot has the only copy of a write.", func() float64 { return float64(d.countDirtyVisits()) })
 	registry.AddFlag("visit_owner_recovering", "1 until the node has caught up from the other owners of its visits, and their files have two copies.", func() bool { return isOwner() && d.IsRecovering() })
 }
 

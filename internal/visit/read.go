@@ -28,7 +28,7 @@ var (
 // has replaced the log. A complete read keeps the visit.
 func (m *Member) ReadDeltas(ctx context.Context, after, last uint64, payloads Payloads) iter.Seq2[Entry, error] {
 	return m.readFrames(ctx, frameRange{First: after + 1, Last: last, Payloads: payloads}, func(state State) (deltaLog, error) {
-		if state.HasArchive() {
+		if state.HasArchive() && state.SoleWriter == "" {
 			return deltaLog{}, fmt.Errorf("%w: an archive has replaced the log", ErrConflict)
 		}
 		if state.Version < last {

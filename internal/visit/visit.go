@@ -78,8 +78,10 @@ type State struct {
 	Log     deltaLog `json:"log,omitzero"`
 	// Authors lists the sessions that have last appended, the latest first.
 	Authors [8]author `json:"authors,omitzero"`
-	// Archive, if it is set, replaces Log.
+	// Archive, if it is set, replaces Log for all sessions but SoleWriter.
 	Archive Blob `json:"archive,omitzero"`
+	// SoleWriter is the session whose transcript, after Log, has all that Archive has. It may still replace its slot by a replay.
+	SoleWriter string `json:"sole_writer,omitempty"`
 	// IsArchiving is set from Member.BeginArchive until the next Member.MarkDirty, which raises Generation.
 	IsArchiving bool   `json:"archiving,omitempty"`
 	Generation  uint64 `json:"generation,omitempty"`
@@ -230,7 +232,7 @@ type view struct {
 	IsContended bool
 	// IsLocked is set while another member holds the token, or may yet publish its writes.
 	IsLocked bool
-	// IsWriterConnected is set while the visit's only writer is a member.
+	// IsWriterConnected is set while the session that may replace the visit's slot is a member.
 	IsWriterConnected bool
 	// IsAlone tells the holder of a split visit's token that no other session is a member.
 	IsAlone bool

@@ -34,7 +34,6 @@ var defects = []struct{ name, file, anchor, code string }{
 	{"no voters", rulesFile, "IsRisky(protocolName, command string) bool {", "return false"},
 	{"no voters", rulesFile, "HasRiskyRules(protocolName string) bool {", "return false"},
 	{"roll state back", "internal/session/legfailure.go", "isStateDetermined() bool {", "return true"},
-	{"roll state back", "internal/session/failover.go", "IsTranscriptDeterministic() bool {", "return true"}, // An idle slot's archive would prevent the replay.
 }
 
 // buildWithDefect returns the one executable that has all defects, with only defectName active.

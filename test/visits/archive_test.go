@@ -18,7 +18,6 @@ import (
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/lab"
-	"decoysplice/internal/lab/labtest"
 )
 
 // slotValue is a number that one visit keeps in its slot.
@@ -267,27 +266,4 @@ func TestDepartedVisitsSurviveTheLossOfTheirFullHost(t *testing.T) {
 	used.restart()
 	expectSlotValues(t, values, round)
 	dirty.expectOnce("cat /tmp/f", closedLogin)
-}
-
-// No agent sends a job during the test. The loss after a later connection is the known issue journal-1.
-func TestSlotIsArchivedAtTheEndOfItsFirstConnection(t *testing.T) {
-	t.Parallel()
-	failpoints := labtest.BuildWithFailpoints(t)
-	failpoints.Override("archive-delay", int64(time.Hour))
-	c := startCluster(t, lab.Options{Binary: failpoints.Binary, AgentCount: 3, FullCount: 2, CheapCounts: map[string]int{"ssh": 1}})
-	used, spare := c.findFullMachine(t, "full-host-1"), c.findFullMachine(t, "full-host-2")
-	testenv.RequireNoError(t, c.Kill(spare.host))
-	single := c.newVisitor(t, "ssh")
-	returning := single.withSource(1)
-	for _, v := range []visitor{single, returning} {
-		savedCount := v.sumCounters("slot_archives_total", "saved")
-		v.expectOnce("echo first > /tmp/f; "+trigger+"; (sleep 0.2; echo job >> /tmp/f) >/dev/null 2>&1 &", triggerReply)
-		testenv.WaitUntil(t, "the visit has been saved", func() bool { return v.sumCounters("slot_archives_total", "saved") > savedCount })
-	}
-	returning.expectOnce("echo second > /tmp/f", "")
-	spare.restart()
-	used.eraseDisk()
-	used.restart()
-	single.expectOnce("cat /tmp/f", "first\njob")
-	returning.expectOnce("cat /tmp/f", closedLogin)
 }

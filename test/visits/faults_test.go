@@ -1,7 +1,10 @@
 package visits
 
 import (
+	"bytes"
+	"encoding/hex"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -9,16 +12,23 @@ import (
 	"time"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/lab"
 )
 
 // closedLogin is the result of runOnce if the server closes before its verdict on a password.
 const closedLogin = "exit status 255"
 
+// escalatingRead gets a slot without a write under escalatingReadRules. Only a controller's slot can count as unwritten.
+const escalatingRead = "000100000006010400000001"
+
+var escalatingReadRules = bytes.Replace(rules.DefaultFile, []byte("^(0f|10|"), []byte("^(04|0f|10|"), 1)
+
 func TestVisitsSurviveTheirOwnersAndProxies(t *testing.T) {
 	t.Parallel()
 	// The only full machine is on agent-1. With 12 visits, every agent owns some.
-	v := startCluster(t, lab.Options{AgentCount: 3, FullCount: 1, CheapCounts: map[string]int{"ssh": 6}}).newVisitor(t, "ssh")
+	c := startCluster(t, lab.Options{AgentCount: 3, FullCount: 1, CheapCounts: map[string]int{"ssh": 6, "modbus": 1}, Rules: escalatingReadRules})
+	v, reader := c.newVisitor(t, "ssh"), c.newVisitor(t, "modbus")
 	expectInEachVisit := func(line, expected string) {
 		t.Helper()
 		expectInParallel(t, 12, expected, func(index int) string { return v.withSource(index).runOnce(line) })
@@ -59,10 +69,12 @@ func TestVisitsSurviveTheirOwnersAndProxies(t *testing.T) {
 	expectInEachVisit("cat /tmp/f", "content")
 
 	t.Log("a visit whose slot is destroyed starts over only if it has not written")
-	v.withSource(60).expectOnce(trigger, triggerReply)
+	socket := reader.dial(1)[0]
+	reader.exchangeFrame(socket, escalatingRead)
+	socket.Close()
 	testenv.RequireNoError(t, v.Kill("full-host-1"))
 	expectInEachVisit("cat /tmp/f", closedLogin) // Each login first waits 50 s for a host that can restore its archive.
-	v.withSource(60).expectOnce("echo served", "served")
+	expectContains(t, reader.runMbpoll("11"), "Written 1")
 }
 
 func (v visitor) pauseNodes(duration time.Duration, names ...string) (waitForResume func()) {
@@ -110,17 +122,20 @@ func (v visitor) waitUntilLogged(texts ...string) {
 
 func TestFailoverDoesNotSplitAVisitThatStartedOver(t *testing.T) {
 	t.Parallel()
-	v := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
-	first, bystander := v.openClient(), v.withSource(1).openClient()
-	first.expectLine(trigger, triggerReply)
+	c := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3, "modbus": 3}, Rules: escalatingReadRules})
+	v, bystander := c.newVisitor(t, "modbus"), c.newVisitor(t, "ssh").openClient()
+	first := v.dial(1)[0]
+	v.exchangeFrame(first, escalatingRead)
 	bystander.expectLine(trigger, triggerReply)
 	testenv.RequireNoError(t, v.Kill("full-host-1"))
-	v.expectOnce("echo content > /tmp/f", "")
-	reply := make(chan string)
-	go func() { reply <- first.runLine("cat /tmp/f") }()
+	expectContains(t, v.runMbpoll("11"), "Written 1")
+	request, _ := hex.DecodeString(readRegister) // It is well-formed.
+	_, _ = first.Write(request)                  // The read reports a close.
 	testenv.RequireNoError(t, v.Restart("full-host-1"))
 
-	expectClosed(t, <-reply)
-	v.expectOnce("cat /tmp/f", "content")
+	if size, err := first.Read(request); err == nil || os.IsTimeout(err) {
+		t.Fatalf("the first connection has read %x with the error %v, expected its close", request[:size], err)
+	}
+	expectContains(t, v.runMbpoll(), "[1]: \t11")
 	bystander.expectLine("pwd", "/root")
 }

@@ -1,9 +1,12 @@
 package visits
 
 import (
+	"io"
+	"strings"
 	"testing"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/lab"
 )
 
@@ -27,4 +30,71 @@ func TestWritesThatResembleReadsSurviveTheLossOfTheirHost(t *testing.T) {
 	used.eraseDisk()
 	shell.expectOnce("ls -d /root/kept", "/root/kept")
 	database.expectOnce("SHOW DATABASES LIKE 'kept'", "kept")
+}
+
+// waitForCleanVisits also covers connected visits, unlike waitForArchives.
+func (c *cluster) waitForCleanVisits(t *testing.T) {
+	t.Helper()
+	testenv.WaitUntil(t, "the owners call each visit clean", func() bool {
+		for _, agent := range []string{"agent-1", "agent-2", "agent-3"} {
+			if count, err := monitor.SumGauge(c.RunCLI(t, "metrics", agent), "visits_unarchived"); err != nil || count > 0 {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func TestIdleVisitsSurviveTheLossOfTheirHost(t *testing.T) {
+	t.Parallel()
+	c, used, spare := startOnOneHost(t, lab.Options{CheapCounts: map[string]int{"ssh": 1}})
+	v := c.newVisitor(t, "ssh")
+	const write, visitCount = "echo kept >> /tmp/f; " + trigger, 6
+	c.RunCLI(t, "drain", "proxy-2", "--wait")
+	v.withSource(0).expectOnce(trigger, triggerReply)
+	v.withSource(0).openClient().expectLine(write, triggerReply)
+	c.RunCLI(t, "drain", "proxy-2", "--undo")
+	c.RunCLI(t, "drain", "proxy-1", "--wait")
+
+	volatile := v.withSource(1).openClient()
+	volatile.expectLine(write, triggerReply)
+	volatile.runLine("cat /proc/self/stat")
+
+	v.withSource(2).openClient().expectLine(trigger, triggerReply)
+	v.withSource(2).expectOnce(write, triggerReply)
+
+	v.withSource(3).openClient().expectLine(write+"; sleep 600", triggerReply)
+
+	v.withSource(4).expectOnce("echo kept > /tmp/f", "")
+	v.withSource(4).uploadWithSFTP(strings.Repeat("x", 10_000), "/tmp/logged")
+	v.waitUntilLogged(`"source":"`+v.withSource(4).source.String()+":", `"end_time"`, "/tmp/logged")
+	replayable := v.withSource(4).openClient()
+	replayable.expectLine(trigger, triggerReply)
+
+	resumed := v.withSource(5).openClient()
+	resumed.expectLine(trigger+"; python3 -c ''", triggerReply)
+	spare.restart()
+	c.waitForCleanVisits(t)
+	resumed.expectLine(write, triggerReply)
+	c.waitForCleanVisits(t)
+
+	testenv.RequireNoError(t, c.Kill(used.host))
+	replayable.expectLine("wc -c < /tmp/logged", "10001")
+	expectInParallel(t, visitCount, "kept", func(index int) string { return v.withSource(index).runOnce("cat /tmp/f") })
+}
+
+// A busy connection's writes have one copy, which is the known issue journal-1. The visit is refused, and never gets its older archive.
+func TestKnownIssueOfABusyVisitThatEndsWithItsHost(t *testing.T) {
+	t.Parallel()
+	c, used, spare := startOnOneHost(t, lab.Options{CheapCounts: map[string]int{"ssh": 1}})
+	v := c.newVisitor(t, "ssh")
+	busy := v.openClient()
+	busy.expectLine("echo old > /tmp/f; "+trigger+"; python3 -c ''", triggerReply)
+	spare.restart()
+	c.waitForCleanVisits(t)
+	busy.expectLine("echo new > /tmp/f; while sleep 0.1; do echo never idle; done", "never idle")
+	used.eraseDisk()
+	used.restart()
+	_, _ = io.Copy(io.Discard, busy.output)
+	v.expectOnce("cat /tmp/f", closedLogin)
 }

@@ -77,7 +77,7 @@ func New(options Options) (*Agent, error) {
 		visits:           visit.NewDirectory(options.ReturnTTL),
 		inventoryChanges: make(chan struct{}, 1),
 	}
-	a.table.selectArchiver = a.archivers.selectProxy
+	a.table.sendJob = a.archivers.sendJob
 	a.SetAdapters(options.Adapters)
 	return a, a.SetHosts(options.Hosts)
 }
@@ -100,13 +100,14 @@ func (a *Agent) Serve(ctx context.Context, remote net.Listener, local *net.UnixL
 	localOptions := link.LocalOptions{Listener: local, TLS: settings, DialShortcut: a.dialShortcut}
 	link.ServeWithLocal(ctx, tls.NewListener(remote, settings), localOptions, func(ctx context.Context, control *link.Control) link.Handler {
 		go a.table.sendStatus(ctx, control)
-		return proxyHandler{agent: a, acceptJobs: sync.OnceFunc(func() { a.archivers.addProxy(ctx, control) })}
+		return proxyHandler{agent: a, control: control, acceptJobs: sync.OnceFunc(func() { a.archivers.addProxy(ctx, control) })}
 	})
 }
 
 // proxyHandler implements link.Handler.
 type proxyHandler struct {
 	agent      *Agent
+	control    *link.Control
 	acceptJobs func()
 }
 
@@ -119,7 +120,7 @@ func (h proxyHandler) Open(ctx context.Context, request link.OpenRequest) (sessi
 		return decoy.NewClosingConn(protocol.Message{}), table.changeSlot(request)
 	}
 	if request.Transfer == link.TransferSnapshot {
-		return table.openSnapshot(ctx, request)
+		return table.openSnapshot(ctx, h.control.GetConnectionContext(), request)
 	}
 	held, err := table.grantLease(ctx, request)
 	if err != nil {

@@ -11,32 +11,70 @@ import (
 	"time"
 
 	"decoysplice/internal/link"
+	"decoysplice/internal/node/agent/archiveschedule"
 	"decoysplice/internal/protocol"
 )
 
-// The agent knows when a slot is idle, and outlives the proxies of its connections. It has no access to
-// the owners of other visits, so it asks a proxy to move each snapshot. It never reads one.
+// The agent outlives the proxies of a slot's connections. It has no access to the owners of other
+// visits, so it asks a proxy to check each visit and to move its snapshot. It never reads one.
 
-// scheduleArchiveLocked follows a change of the dueTime of target.
+// archiveState is the part of a slot that the table's mutex guards for its archive.
+type archiveState struct {
+	archiveschedule.Schedule
+	timer *time.Timer
+	// jobCount makes successive jobs go to different proxies.
+	jobCount uint64
+	// transferCount counts the snapshots that proxies are reading over a working connection.
+	transferCount int
+}
+
+// recordUseLocked follows each event after which the visit of target may be dirty.
+func (l *leaseTable) recordUseLocked(target *slot) {
+	target.archive.RecordUse(time.Now())
+	l.scheduleArchiveLocked(target)
+}
+
+// scheduleArchiveLocked follows a change of the schedule of target.
 func (l *leaseTable) scheduleArchiveLocked(target *slot) {
-	if target.archiveTimer != nil {
-		target.archiveTimer.Reset(time.Until(target.archive.dueTime))
+	archive := &target.archive
+	switch delay := time.Until(archive.GetDueTime()); {
+	case !target.isRetained:
+	case archive.timer != nil:
+		archive.timer.Reset(delay)
+	default:
+		archive.timer = time.AfterFunc(delay, func() { l.sendArchiveJob(target) })
+		context.AfterFunc(target.ctx, func() {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			archive.timer.Stop()
+		})
+	}
+}
+
+func (l *leaseTable) sendArchiveJob(target *slot) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if target.ctx.Err() != nil {
 		return
 	}
-	target.archiveTimer = time.AfterFunc(time.Until(target.archive.dueTime), func() {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		if target.isReplaceable || !target.decoy.host.canSuspend {
-			target.archive.endIdlePeriod()
-		}
-		if !target.archive.isPending() {
-			return
-		}
-		if send := l.selectArchiver(); target.archive.takeJob(time.Now(), send != nil && target.decoy.host.isServingLocked()) {
-			go send(link.ArchiveJob{Slot: target.name, Key: target.key, Ticket: target.archive.ticket})
-		}
-		l.scheduleArchiveLocked(target)
-	})
+	archive, host := &target.archive, target.decoy.host
+	job, isDue := archive.TakeJob(time.Now(), target.state != slotIdle)
+	if isDue && archive.transferCount == 0 && host.canSuspend && host.isServingLocked() {
+		job.Slot, job.Key = target.name, target.key
+		archive.jobCount++
+		go l.sendJob(target.id+archive.jobCount, job)
+	}
+	l.scheduleArchiveLocked(target)
+}
+
+// recordArchiveResultLocked applies link.SlotConfirmArchive or link.SlotFailArchive.
+func (l *leaseTable) recordArchiveResultLocked(target *slot, request link.OpenRequest) {
+	if request.SlotAction == link.SlotConfirmArchive {
+		target.archive.RecordConfirmation(time.Now(), request.Ticket, target.state != slotIdle)
+	} else {
+		target.archive.RecordFailure(time.Now(), request.Ticket)
+	}
+	l.scheduleArchiveLocked(target)
 }
 
 func (d *decoyState) countUnarchivedSlotsLocked() (count int) {
@@ -45,7 +83,7 @@ func (d *decoyState) countUnarchivedSlotsLocked() (count int) {
 	}
 	for _, slots := range []iter.Seq[*slot]{maps.Keys(d.slots), maps.Values(d.host.suspendedSlots)} {
 		for target := range slots {
-			if target.decoy == d && target.isRetained && !target.isReplaceable && (target.state != slotIdle || target.archive.isPending()) {
+			if target.decoy == d && target.isRetained && (target.state != slotIdle || d.host.canSuspend && !target.archive.IsConfirmed()) {
 				count++
 			}
 		}
@@ -71,22 +109,20 @@ func (s *archiverSet) addProxy(ctx context.Context, control *link.Control) {
 	})
 }
 
-// selectProxy takes turns among those that are connected. It returns nil if none is.
-func (s *archiverSet) selectProxy() (send func(link.ArchiveJob)) {
+// sendJob uses the connected proxy that rotation selects. It drops job if none is connected.
+func (s *archiverSet) sendJob(rotation uint64, job link.ArchiveJob) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	index := slices.IndexFunc(s.controls, func(control *link.Control) bool { return control.GetConnectionContext().Err() == nil })
-	if index < 0 {
-		return nil
+	connected := slices.DeleteFunc(slices.Clone(s.controls), func(control *link.Control) bool { return control.GetConnectionContext().Err() != nil })
+	s.mutex.Unlock()
+	if len(connected) > 0 {
+		connected[rotation%uint64(len(connected))].Send(link.FrameArchiveJob, job)
 	}
-	selected := s.controls[index]
-	s.controls = append(slices.Delete(s.controls, index, index+1), selected)
-	return func(job link.ArchiveJob) { selected.Send(link.FrameArchiveJob, job) }
 }
 
 // openSnapshot serves link.TransferSnapshot. It takes no lease, and so neither renews nor resumes the slot.
-func (l *leaseTable) openSnapshot(ctx context.Context, request link.OpenRequest) (protocol.Conn, error) {
-	client, slotID, err := l.beginTransfer(ctx, request)
+// connectionContext ends with the requester's connection, long before the leg's ctx does.
+func (l *leaseTable) openSnapshot(ctx, connectionContext context.Context, request link.OpenRequest) (protocol.Conn, error) {
+	client, slotID, err := l.beginTransfer(ctx, connectionContext, request)
 	if err != nil {
 		return nil, err
 	}
@@ -98,8 +134,8 @@ func (l *leaseTable) openSnapshot(ctx context.Context, request link.OpenRequest)
 	return leg, nil
 }
 
-// beginTransfer counts a transfer until ctx ends.
-func (l *leaseTable) beginTransfer(ctx context.Context, request link.OpenRequest) (_ *link.Client, slotID uint64, _ error) {
+// beginTransfer counts a transfer until either context ends.
+func (l *leaseTable) beginTransfer(ctx, connectionContext context.Context, request link.OpenRequest) (_ *link.Client, slotID uint64, _ error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	target, err := l.findSlotLocked(request)
@@ -111,15 +147,15 @@ func (l *leaseTable) beginTransfer(ctx context.Context, request link.OpenRequest
 	if !isBundled {
 		return nil, 0, errors.ErrUnsupported
 	}
-	if target.state != slotIdle && request.IdleSession == (link.Ownership{}) {
-		return nil, 0, link.ErrSlotInUse
-	}
 	client := bundled.client.Load()
 	if client == nil || !host.isServingLocked() {
 		return nil, 0, fmt.Errorf("%s: %w", host.Name, link.ErrHostNotReady)
 	}
 	target.archive.transferCount++
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(connectionContext, cancel)
 	context.AfterFunc(ctx, func() {
+		stop()
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		target.archive.transferCount--

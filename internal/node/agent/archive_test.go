@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -9,61 +10,114 @@ import (
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/link"
+	"decoysplice/internal/protocol"
 )
 
-func TestArchiveJobIsRepeatedUntilItsIdlePeriodIsConfirmed(t *testing.T) {
+// archiveHarness has one retained slot with the lease held.
+type archiveHarness struct {
+	*leaseTable
+	t       *testing.T
+	held    *lease
+	request link.OpenRequest
+	jobs    chan link.ArchiveJob
+	latest  link.ArchiveJob
+}
+
+func newArchiveHarness(t *testing.T) *archiveHarness {
+	h := &archiveHarness{leaseTable: newReadyLeaseTable(2, nil), t: t, request: newRequest(1), jobs: make(chan link.ArchiveJob, 100)}
+	h.setUtilization(h.hosts[0], link.Utilization{CanSuspend: true})
+	h.sendJob = func(_ uint64, job link.ArchiveJob) { h.jobs <- job }
+	h.held = grantLease(t, h.leaseTable, h.request)
+	h.retainSlot(h.held)
+	h.request.Returning, h.request.Slot = true, h.held.slot.name
+	t.Cleanup(func() { h.revokeSlots(h.hosts[0]) })
+	return h
+}
+
+// expectJobs waits for seconds and 0.6 s, and rounds the times down.
+func (h *archiveHarness) expectJobs(seconds int, expectedSeconds ...int) {
+	h.t.Helper()
+	var actualSeconds []int
+	for startTime, timeout := time.Now(), time.After(time.Duration(seconds)*time.Second+600*time.Millisecond); timeout != nil; {
+		select {
+		case h.latest = <-h.jobs:
+			actualSeconds = append(actualSeconds, int(time.Since(startTime).Seconds()))
+		case <-timeout:
+			timeout = nil
+		}
+	}
+	if !slices.Equal(actualSeconds, expectedSeconds) {
+		h.t.Fatalf("jobs were sent after %v seconds, expected %v", actualSeconds, expectedSeconds)
+	}
+}
+
+func (h *archiveHarness) report(action link.SlotAction, job link.ArchiveJob) {
+	request := h.request
+	request.SlotAction, request.Ticket = action, job.Ticket
+	testenv.RequireNoError(h.t, h.changeSlot(request))
+}
+
+func TestArchiveJobsNeverEndWhileTheirSlotExists(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, jobs := newReadyLeaseTable(2, nil), make(chan link.ArchiveJob, 100)
-		l.setUtilization(l.hosts[0], link.Utilization{CanSuspend: true})
-		l.selectArchiver = func() func(link.ArchiveJob) { return func(job link.ArchiveJob) { jobs <- job } }
-		request := newRequest(1)
-		held := grantLease(t, l, request)
-		l.retainSlot(held)
-		request.Returning, request.Slot = true, held.slot.name
-		var latest link.ArchiveJob
-		expectJobs := func(duration time.Duration, expectedSeconds ...int) {
-			t.Helper()
-			var seconds []int
-			for startTime, timeout := time.Now(), time.After(duration); timeout != nil; {
-				select {
-				case latest = <-jobs:
-					seconds = append(seconds, int(time.Since(startTime).Seconds()))
-				case <-timeout:
-					timeout = nil
-				}
-			}
-			if !slices.Equal(seconds, expectedSeconds) {
-				t.Fatalf("jobs were sent after %v seconds, expected %v", seconds, expectedSeconds)
+		h := newArchiveHarness(t)
+		h.expectJobs(5, 1, 3, 5)
+		h.report(link.SlotConfirmArchive, h.latest)
+		h.expectJobs(2, 1)
+
+		connected := h.latest
+		h.releaseLease(h.held)
+		h.report(link.SlotRenewUnwritten, link.ArchiveJob{})
+		h.report(link.SlotConfirmArchive, connected)
+		if h.expectJobs(3, 1, 2, 3); !connected.HasLease || h.latest.HasLease || !h.latest.IsRefresh {
+			t.Fatalf("the jobs are %+v and %+v, expected one with a lease and then a refresh", connected, h.latest)
+		}
+		for _, delay := range []int{1, 2, 4} {
+			h.report(link.SlotFailArchive, h.latest)
+			h.expectJobs(delay, delay)
+		}
+		for _, delay := range []int{8, 64} {
+			h.report(link.SlotConfirmArchive, h.latest)
+			if h.expectJobs(delay, delay); h.latest.IsRefresh {
+				t.Fatal("a confirmed refresh was repeated")
 			}
 		}
-		changeSlot := func(action link.SlotAction, ticket uint64) {
-			changed := request
-			changed.SlotAction, changed.Ticket = action, ticket
-			testenv.RequireNoError(t, l.changeSlot(changed))
+
+		h.setReady(h.hosts[0], false)
+		h.expectJobs(60)
+		h.setReady(h.hosts[0], true)
+		h.expectJobs(1, 0)
+		h.revokeSlots(h.hosts[0])
+		h.expectJobs(60)
+	})
+}
+
+func TestAccountQueriesPostponeNoArchiveJob(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newArchiveHarness(t)
+		h.releaseLease(h.held)
+		query := h.request
+		query.AccountQuery = new(protocol.AccountQuery)
+		for range 3 {
+			time.Sleep(300 * time.Millisecond)
+			h.releaseLease(grantLease(t, h.leaseTable, query))
+			h.report(link.SlotRenew, link.ArchiveJob{})
 		}
-		expectJobs(time.Minute)
-		l.releaseLease(held)
-		expectJobs(10*time.Second, 1, 2, 4, 8)
+		h.expectJobs(0, 0)
+	})
+}
 
-		earlier := latest
-		l.releaseLease(grantLease(t, l, request))
-		changeSlot(link.SlotConfirmArchive, earlier.Ticket)
-		expectJobs(1500*time.Millisecond, 1)
-		changeSlot(link.SlotConfirmArchive, latest.Ticket)
-		expectJobs(time.Minute)
-
-		l.releaseLease(grantLease(t, l, request))
-		l.setReady(l.hosts[0], false)
-		expectJobs(time.Minute + 500*time.Millisecond)
-		l.setReady(l.hosts[0], true)
-		expectJobs(time.Second, 0)
-		l.revokeSlots(l.hosts[0])
-		expectJobs(time.Minute)
-
-		request = newRequest(2)
-		request.Slot = leaveIdleSlot(t, l, 2, "raw").name
-		changeSlot(link.SlotRenewUnwritten, 0)
-		expectJobs(time.Minute)
+func TestTransferOfALostProxyDelaysNoArchiveJob(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, backend := newArchiveHarness(t), new(bundledBackend)
+		backend.client.Store(new(link.Client))
+		h.hosts[0].backend = backend
+		h.releaseLease(h.held)
+		connectionContext, disconnect := context.WithCancel(t.Context())
+		_, _, err := h.beginTransfer(t.Context(), connectionContext, h.request)
+		testenv.RequireNoError(t, err)
+		h.expectJobs(5)
+		disconnect()
+		h.expectJobs(0, 0)
 	})
 }
 

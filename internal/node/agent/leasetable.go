@@ -40,8 +40,8 @@ type leaseTable struct {
 	lastSlotID uint64
 	// changed is closed and replaced when availability changes.
 	changed chan struct{}
-	// selectArchiver is archiverSet.selectProxy.
-	selectArchiver func() func(link.ArchiveJob)
+	// sendJob is archiverSet.sendJob.
+	sendJob func(rotation uint64, job link.ArchiveJob)
 }
 
 type decoyState struct {
@@ -93,8 +93,7 @@ type slot struct {
 	// activityTime is the Unix time in nanoseconds of the latest use.
 	activityTime atomic.Int64
 	expiry       *time.Timer // set while the slot is idle
-	archive      archiveSchedule
-	archiveTimer *time.Timer
+	archive      archiveState
 }
 
 // lease is the right of one leg to use a slot.
@@ -102,6 +101,8 @@ type lease struct {
 	slot   *slot
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	// isSession is false for an account query and a restore.
+	isSession bool
 }
 
 // markActive reports traffic of the lease. It needs no lock.
@@ -109,12 +110,12 @@ func (held *lease) markActive() { held.slot.activityTime.Store(time.Now().UnixNa
 
 func newLeaseTable(returnTTL time.Duration) *leaseTable {
 	return &leaseTable{
-		returnTTL:      returnTTL,
-		usages:         map[string]*poolUsage{},
-		fullSlots:      map[visit.Slot]*slot{},
-		lastSlotID:     rand.Uint64N(1 << 62),
-		changed:        make(chan struct{}),
-		selectArchiver: new(archiverSet).selectProxy,
+		returnTTL:  returnTTL,
+		usages:     map[string]*poolUsage{},
+		fullSlots:  map[visit.Slot]*slot{},
+		lastSlotID: rand.Uint64N(1 << 62),
+		changed:    make(chan struct{}),
+		sendJob:    new(archiverSet).sendJob,
 	}
 }
 
@@ -152,6 +153,7 @@ func (l *leaseTable) grantLease(ctx context.Context, request link.OpenRequest) (
 		}
 		target.isReplaceable, target.hasFailedSuspension = false, false
 		target.setStateLocked(slotClaimed)
+		l.recordUseLocked(target)
 	} else {
 		target = newSlot(member, request)
 		if err := l.freeCapacityLocked(target, request); err != nil {
@@ -160,7 +162,7 @@ func (l *leaseTable) grantLease(ctx context.Context, request link.OpenRequest) (
 		l.lastSlotID++
 		l.addSlotLocked(target, l.lastSlotID)
 	}
-	granted := &lease{slot: target}
+	granted := &lease{slot: target, isSession: request.AccountQuery == nil && request.Transfer == ""}
 	granted.ctx, granted.cancel = context.WithCancelCause(ctx)
 	granted.markActive()
 	target.leases[granted] = struct{}{}
@@ -272,6 +274,10 @@ func (l *leaseTable) releaseLease(held *lease) {
 	}
 	delete(target.leases, held)
 	held.cancel(errReleased)
+	if held.isSession && target.isRetained {
+		target.archive.RecordSessionEnd(time.Now())
+		l.scheduleArchiveLocked(target)
+	}
 	switch {
 	case len(target.leases) > 0:
 	case target.isRetained:

@@ -80,6 +80,7 @@ func (l *leaseTable) retainSlot(held *lease) {
 	}
 	target.isRetained, l.fullSlots[target.name] = true, target
 	target.setStateLocked(max(target.state, slotClaimed))
+	l.recordUseLocked(target)
 	l.restoreReserveLocked(target)
 }
 
@@ -108,8 +109,8 @@ func (l *leaseTable) changeSlot(request link.OpenRequest) error {
 	if err != nil {
 		return err
 	}
-	if request.SlotAction == link.SlotConfirmArchive {
-		target.archive.confirmJob(request.Ticket)
+	if request.SlotAction == link.SlotConfirmArchive || request.SlotAction == link.SlotFailArchive {
+		l.recordArchiveResultLocked(target, request)
 		return nil
 	}
 	target.isWritten = target.isWritten || request.SlotAction == link.SlotRenew
@@ -142,12 +143,10 @@ func (l *leaseTable) startExpiryLocked(target *slot) {
 		}
 	})
 	target.expiry = timer
-	target.archive.startIdlePeriod(startTime)
-	l.scheduleArchiveLocked(target)
+	l.recordUseLocked(target)
 }
 
 func (s *slot) stopExpiryLocked() {
-	s.archive.endIdlePeriod()
 	if s.expiry != nil {
 		s.expiry.Stop()
 		s.expiry = nil

@@ -12,6 +12,7 @@ import (
 
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/link"
+	"decoysplice/internal/node/decoyhost/snapshotgate"
 	"decoysplice/internal/protocol"
 )
 
@@ -22,7 +23,7 @@ func (a *agentHandler) openSnapshot(ctx context.Context, request link.OpenReques
 	if slot == nil || store == nil {
 		return nil, fmt.Errorf("slot %d does not exist, or cannot be saved", request.SlotID)
 	}
-	if request.IsEarly && !slot.isAtRest(ctx) {
+	if !slot.snapshots.IsOpen(int(slot.useCount.Load())) { // A busy slot does not wait for an encoder.
 		return nil, link.ErrSlotInUse
 	}
 	endTurn, err := store.snapshotTurns.waitForTurn(ctx, slot.header.Binding.Source.Addr())
@@ -40,7 +41,7 @@ func (a *agentHandler) openSnapshot(ctx context.Context, request link.OpenReques
 	for {
 		conn := &snapshotConn{buffer: store.newSnapshotBuffer()}
 		err := encodeArchive(conn.buffer, encoder, slot.getHeader(), func(snapshot io.Writer) (err error) {
-			conn.generation, err = slot.writeSnapshot(request.IdleSession, snapshot)
+			conn.generation, err = slot.writeSnapshot(snapshot)
 			return err
 		})
 		if err == nil {
@@ -53,8 +54,8 @@ func (a *agentHandler) openSnapshot(ctx context.Context, request link.OpenReques
 	}
 }
 
-// writeSnapshot fails if the slot has a session other than idleSession, or as soon as one waits for it or has an input.
-func (s *suspendableSlot) writeSnapshot(idleSession link.Ownership, output io.Writer) (generation uint64, err error) {
+// writeSnapshot fails unless the slot's sessions are idle, and as soon as one waits for it or has a message.
+func (s *suspendableSlot) writeSnapshot(output io.Writer) (generation uint64, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), archiveTimeout)
 	defer cancel()
 	s.mutex.Lock()
@@ -72,29 +73,15 @@ func (s *suspendableSlot) writeSnapshot(idleSession link.Ownership, output io.Wr
 	if !isSupported {
 		return 0, net.ErrClosed
 	}
-	writer := yieldingWriter{output: output, slot: s, inputCount: s.inputCount.Load()}
-	useCount := s.useCount.Load()
-	if useCount > 1 || useCount == 1 && !s.hasSession(idleSession) {
+	attempt, isBegun := s.snapshots.BeginSnapshot(int(s.useCount.Load()))
+	if !isBegun {
 		return 0, link.ErrSlotInUse
 	}
-	if err = source.WriteSnapshot(ctx, useCount > 0, writer); errors.Is(err, decoy.ErrSlotBusy) || writer.isOutdated() {
+	defer attempt.End()
+	if err = source.WriteSnapshot(ctx, attempt.HasSession, yieldingWriter{output: output, slot: s, attempt: attempt}); attempt.IsInterrupted() {
 		err = link.ErrSlotInUse
 	}
 	return generation, err
-}
-
-func (s *suspendableSlot) isAtRest(ctx context.Context) bool {
-	programs, hasPrograms := s.getResident().(decoy.ProgramSlot)
-	return s.useCount.Load() == 0 && (!hasPrograms || programs.IsAtRest(ctx))
-}
-
-func (s *suspendableSlot) hasSession(expected link.Ownership) bool {
-	for session := range s.sessions.Range {
-		if expected != (link.Ownership{}) && session.(*slotSession).getOwnership() == expected {
-			return true
-		}
-	}
-	return false
 }
 
 // lockUrgently takes the mutex, and makes a snapshot that holds it fail.
@@ -105,16 +92,13 @@ func (s *suspendableSlot) lockUrgently() {
 }
 
 type yieldingWriter struct {
-	output     io.Writer
-	slot       *suspendableSlot
-	inputCount uint64
+	output  io.Writer
+	slot    *suspendableSlot
+	attempt snapshotgate.Snapshot
 }
 
-// isOutdated reports whether a session may have changed the slot during the snapshot.
-func (w yieldingWriter) isOutdated() bool { return w.slot.inputCount.Load() != w.inputCount }
-
 func (w yieldingWriter) Write(data []byte) (int, error) {
-	if w.slot.urgentCount.Load() > 0 || w.isOutdated() {
+	if w.slot.urgentCount.Load() > 0 || w.attempt.IsInterrupted() {
 		return 0, link.ErrSlotInUse
 	}
 	return w.output.Write(data)

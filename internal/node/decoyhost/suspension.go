@@ -15,7 +15,7 @@ import (
 	"decoysplice/internal/base/atomicfile"
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/full"
-	"decoysplice/internal/link"
+	"decoysplice/internal/node/decoyhost/snapshotgate"
 	"decoysplice/internal/protocol"
 )
 
@@ -44,10 +44,8 @@ type suspendableSlot struct {
 	// generation replaces that of header.
 	generation atomic.Uint64
 	// useCount counts sessions and other calls. It rises only with the mutex held.
-	useCount atomic.Int32
-	// sessions has each open *slotSession as a key. inputCount counts their writes and closes.
-	sessions   sync.Map
-	inputCount atomic.Uint64
+	useCount  atomic.Int32
+	snapshots snapshotgate.Gate
 	// useTime is the Unix time in nanoseconds at which the latest use ended.
 	useTime     atomic.Int64
 	isSuspended atomic.Bool
@@ -165,27 +163,33 @@ func (s *suspendableSlot) Open(ctx context.Context, binding protocol.Binding) (p
 		s.endUse()
 		return nil, err
 	}
-	session := &slotSession{Conn: conn, slot: s, getOwnership: func() link.Ownership { return link.GetOwnership(ctx) }}
-	s.sessions.Store(session, nil)
-	return session, nil
+	return &slotSession{Conn: conn, slot: s, gate: s.snapshots.OpenSession()}, nil
 }
 
 // slotSession is a use of its slot.
 type slotSession struct {
 	protocol.Conn
-	slot         *suspendableSlot
-	getOwnership func() link.Ownership
+	slot *suspendableSlot
+	gate *snapshotgate.Session
+}
+
+func (c *slotSession) Read() (protocol.Message, error) {
+	output, err := c.Conn.Read()
+	if err == nil && c.gate.RecordOutput() {
+		output.Flags |= protocol.FollowsSnapshot
+	}
+	return output, err
 }
 
 func (c *slotSession) Write(inputs ...protocol.Message) error {
-	c.slot.inputCount.Add(1)
+	c.gate.RecordInput()
 	return c.Conn.Write(inputs...)
 }
 
 func (c *slotSession) Close() error {
-	c.slot.inputCount.Add(1)
+	wasOpen := c.gate.Close()
 	err := c.Conn.Close()
-	if _, isOpen := c.slot.sessions.LoadAndDelete(c); isOpen {
+	if wasOpen {
 		c.slot.endUse()
 	}
 	return err

@@ -8,7 +8,6 @@ import (
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/rules"
-	"decoysplice/internal/node/proxy/slotarchive"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/visit"
 )
@@ -34,7 +33,6 @@ func (p *testProxy) startVisitOwner(permittedCount *atomic.Int64) {
 		return limitedOwner{directory.Join(binding), permittedCount}, nil
 	})
 	p.visits.SetOwners(visit.Owners{Agents: []string{"agent"}}, time.Hour)
-	p.archiver = slotarchive.NewArchiver(p.t.Context(), p.visits, p.decoys, func(string) {})
 }
 
 func (p *testProxy) getOnlyRelay() (found *relay) {

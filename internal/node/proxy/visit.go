@@ -54,14 +54,13 @@ type visitState struct {
 	isSlotPending bool
 	// mayHaveWritten is set if a full machine may answer an input that is not read-only.
 	mayHaveWritten bool
-	// isDirty is set once this proxy has called visit.Member.MarkDirty for slot.
+	// isDirty is set once this proxy has called visit.Member.MarkDirty for slot, until an output follows a snapshot.
 	isDirty bool
 	// isPrepared is set once this proxy has called visit.Member.PrepareChange for a handoff.
 	isPrepared bool
 	// hasLapsed is set if the session may have run a command without knowing the visit's state.
 	hasLapsed bool
 	renewer   slotRenewer
-	idle      idleSaver
 	// followedSlot is the latest slot of which the machine was told. nextLegSlot is where its next full leg opens.
 	followedSlot, nextLegSlot visit.Slot
 	// lease is that of the first leg, if the session starts in the visit's slot. It is immutable.
@@ -141,7 +140,6 @@ func (c *connection) leaveVisit() {
 	default:
 		c.leaveJointReplay()
 		member.Leave()
-		c.saveDepartedSlot(member.GetStatus())
 	}
 }
 

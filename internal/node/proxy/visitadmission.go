@@ -19,7 +19,7 @@ func (e *effects) RetainLeg(id session.LegID) {
 		v.slot, v.isSlotPending = visit.Slot{Decoy: l.lease.Decoy(), SessionID: e.binding.SessionID, Leg: int(id)}, true
 		if r.countsAsWrittenLocked() {
 			v.member.SetDirtySlot(v.slot, e.machine.GetLogVersion())
-			r.recordMarkLocked()
+			v.isDirty = true
 		} else {
 			v.member.SetSlot(v.slot, e.machine.GetLogVersion())
 		}
@@ -66,8 +66,10 @@ func (r *relay) announceWriteLocked(input protocol.Message) {
 	if !isFull && r.machine.IsAnswered() {
 		v.mayHaveWritten = false
 	}
-	// The proxy does not see the inputs that follow a packet splice.
-	if v.mayHaveWritten = v.mayHaveWritten || r.isDetachable() || !r.isReadOnly(input); isFull && !v.idle.isLazy {
+	v.mayHaveWritten = v.mayHaveWritten || r.isDetachable() || !r.isReadOnly(input)
+	// The proxy does not see what follows a packet splice. Other sessions mark the visit at an output, since
+	// an input that a lost host never answers must not outdate the archive.
+	if isFull && r.isDetachable() {
 		r.markDirtyLocked()
 	}
 }
@@ -83,6 +85,9 @@ func (r *relay) countsAsWrittenLocked() bool {
 // Even a reader does once the slot has been written, since it may see a later write of a background job.
 func (r *relay) markDirtyLocked() (isNeeded bool) {
 	v, status := &r.visit, r.visit.member.GetStatus()
+	if id, found := r.machine.GetPrimary(); found && r.legs[id].lease != nil && r.legs[id].lease.TakeSnapshotNotice() {
+		v.isDirty = false
+	}
 	if !r.countsAsWrittenLocked() && !v.isDirty && !status.IsDirty() && !status.HasArchive() {
 		return false
 	}
@@ -92,25 +97,20 @@ func (r *relay) markDirtyLocked() (isNeeded bool) {
 	}
 	if (status.Slot == v.slot || v.isSlotPending) && (!v.isDirty || !status.HasWriter(r.binding.SessionID) && !status.IsPending) {
 		v.member.MarkDirty(v.slot)
-		r.recordMarkLocked()
+		v.isDirty = true
 	}
 	return true
 }
 
-func (r *relay) recordMarkLocked() {
-	r.visit.isDirty, r.visit.idle.isLazy = true, false
-	r.startIdleSaverLocked()
-}
-
 // isOutdatedLocked reports whether the primary lacks a write of another connection that no delta describes.
 func (r *relay) isOutdatedLocked(state visit.State) bool {
-	hasOtherWriter := state.HasOtherWriter(r.binding.SessionID) || state.HasArchive()
+	hasOtherWriter := state.HasOtherWriter(r.binding.SessionID) || state.HasForeignArchive(r.binding.SessionID)
 	if r.machine.GetTier() == protocol.Full {
 		return hasOtherWriter && state.Slot != r.visit.slot
 	}
 	id, found := r.machine.GetPrimary()
 	isElsewhere := found && r.legs[id].lease != nil && r.legs[id].lease.Decoy() != state.Pin.Decoy
-	return hasOtherWriter || state.IsDirty() || isElsewhere && state.Pin.HasOtherWriter(r.binding.SessionID)
+	return state.IsWritten() || isElsewhere && state.Pin.HasOtherWriter(r.binding.SessionID)
 }
 
 // scheduleConflictLocked closes a session whose primary must not answer, unless it

@@ -29,8 +29,9 @@ func TestMovedSessionWaitsForItsVisitsOwners(t *testing.T) {
 		first.Leave()
 		<-first.Done()
 
-		r := &relay{connection: &connection{binding: protocol.Binding{SessionID: "moved"}}, machine: session.New(session.Options{Effects: idleEffects{}, Returning: true})}
+		r := &relay{connection: &connection{binding: protocol.Binding{SessionID: "moved", Protocol: "modbus"}}, machine: session.New(session.Options{Effects: idleEffects{}, Returning: true})}
 		r.visit.member, r.visit.slot = client.Join(r.binding, func(*visit.Member) {}), slot
+		r.legs = map[session.LegID]*leg{0: {}}
 		defer r.visit.member.Leave()
 		for _, expected := range []bool{false, true} {
 			if isAdmitted := (*effects)(r).AdmitOutput(); isAdmitted != expected {

@@ -58,12 +58,12 @@ func (c *connection) openInSlot(state visit.State, request pool.Request, legNumb
 		if !isRetry {
 			c.Record(event.Refusal{Request: "visit", Detail: fmt.Sprintf("session %s on decoy %s: %v", state.Slot.SessionID, state.Slot.Decoy, err)})
 		}
-		switch current := member.GetStatus().State; {
+		switch current := member.GetStatus(); {
 		case current.Slot != state.Slot:
 			return nil, errSlotRemoved
 		case slotarchive.CanRestore(current):
 			if isDestroyed {
-				return nil, cmp.Or(c.restoreArchive(current), errSlotRemoved)
+				return nil, cmp.Or(c.restoreArchive(current.State), errSlotRemoved)
 			}
 		case member.RemoveSlot(state.Slot, isDestroyed):
 			return nil, errSlotRemoved

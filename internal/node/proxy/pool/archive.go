@@ -16,9 +16,9 @@ func (p *Pool) openForJob(ctx context.Context, job link.ArchiveJob, request link
 	return p.openOnSlotAgent(ctx, request)
 }
 
-// OpenSnapshot streams the present state of the idle slot of job until ctx ends. It also returns the slot's generation.
+// OpenSnapshot streams the present state of the slot of job until ctx ends. It also returns the slot's generation.
 func (p *Pool) OpenSnapshot(ctx context.Context, job link.ArchiveJob, minGeneration uint64) (_ io.Reader, generation uint64, _ error) {
-	request := link.OpenRequest{Transfer: link.TransferSnapshot, Returning: true, MinGeneration: minGeneration, IdleSession: job.IdleSession, IsEarly: job.IsEarly}
+	request := link.OpenRequest{Transfer: link.TransferSnapshot, Returning: true, MinGeneration: minGeneration}
 	leg, err := p.openForJob(ctx, job, request)
 	if err != nil {
 		return nil, 0, err
@@ -27,9 +27,9 @@ func (p *Pool) OpenSnapshot(ctx context.Context, job link.ArchiveJob, minGenerat
 	return &link.SnapshotReader{ReadChunk: leg.Read}, leg.GetSlotGeneration(), nil
 }
 
-// ConfirmArchive keeps the slot's agent from repeating job.
-func (p *Pool) ConfirmArchive(ctx context.Context, job link.ArchiveJob) {
-	if leg, err := p.openForJob(ctx, job, link.OpenRequest{SlotAction: link.SlotConfirmArchive, Ticket: job.Ticket}); err == nil {
+// ReportArchive tells the slot's agent the result of job. A report may be lost.
+func (p *Pool) ReportArchive(ctx context.Context, job link.ArchiveJob, result link.SlotAction) {
+	if leg, err := p.openForJob(ctx, job, link.OpenRequest{SlotAction: result, Ticket: job.Ticket}); err == nil {
 		leg.Close()
 	}
 }
@@ -40,14 +40,6 @@ func (p *Pool) GetAgentName(decoyName string) string {
 		return agent.node.Name
 	}
 	return ""
-}
-
-// HasSnapshots is false for a whole or an external machine.
-func (p *Pool) HasSnapshots(decoyName string) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	target := p.members[decoyName]
-	return target != nil && target.host.External == nil && !target.host.IsSingleSlot()
 }
 
 // IsSilent reports whether decoyName is unreachable, or has left a probe unanswered. It starts a probe.

@@ -22,6 +22,8 @@ type Lease struct {
 	recordFailure   func()
 	// requestIndex orders the leases of a host by their latest request.
 	requestIndex atomic.Uint64
+	// followsSnapshot is set from an output with protocol.FollowsSnapshot until TakeSnapshotNotice.
+	followsSnapshot atomic.Bool
 }
 
 // newLeaseLocked returns a lease that has no leg yet.
@@ -52,8 +54,15 @@ func (l *Lease) Read() (protocol.Message, error) {
 	} else if isFailure(err) {
 		l.recordFailure()
 	}
+	if message.Has(protocol.FollowsSnapshot) {
+		message.Flags &^= protocol.FollowsSnapshot
+		l.followsSnapshot.Store(true)
+	}
 	return message, err
 }
+
+// TakeSnapshotNotice reports whether Read has, since the previous call, returned an output that follows a snapshot of the slot.
+func (l *Lease) TakeSnapshotNotice() bool { return l.followsSnapshot.Swap(false) }
 
 // Write sends messages to the decoy. Each takes effect at most once.
 func (l *Lease) Write(messages ...protocol.Message) error {

@@ -16,6 +16,7 @@ import (
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/link"
+	"decoysplice/internal/node/decoyhost/snapshotgate"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/visit"
 )
@@ -25,20 +26,21 @@ var (
 	seedCount = flag.Uint64("seeds", 100, "number of seeds of TestModel")
 )
 
+// A copy is due copyBound after a visit's last message, and recoveryBound after the last fault.
+const copyBound, recoveryBound = 2*link.SessionIdleTime + 500*time.Millisecond, 10 * time.Second
+
 // visitModel checks that each output of one visit shows all that earlier ones have.
 type visitModel struct {
 	*world
 	t     *testing.T
 	proxy *visit.Client
 	// The world's mutex guards the rest.
-	seen          []int
-	outputCount   int
-	sessionCount  uint64
-	hasPartitions bool
+	seen         []int
+	outputCount  int
+	sessionCount uint64
 }
 
-// runModel gives run a visit that has written in a slot of the first host.
-func runModel(t *testing.T, seed uint64, run func(*visitModel)) {
+func runEmptyModel(t *testing.T, seed uint64, run func(*visitModel)) {
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	synctest.Test(t, func(t *testing.T) {
@@ -52,13 +54,21 @@ func runModel(t *testing.T, seed uint64, run func(*visitModel)) {
 		defer time.Sleep(3 * returnTTL)
 		defer cancel()
 		v.proxy = v.newProxy(ctx)
+		go v.runAgents()
+		run(v)
+	})
+}
+
+// runModel gives run a visit that has written in a slot of the first host.
+func runModel(t *testing.T, seed uint64, run func(*visitModel)) {
+	runEmptyModel(t, seed, func(v *visitModel) {
 		first, member := visit.Slot{Decoy: hostNames[0], SessionID: "first"}, v.joinVisit("first")
-		v.hosts[first.Decoy].slots[first] = &modelSlot{hasJob: true}
-		_, err := member.Enter(ctx)
-		testenv.RequireNoError(t, err)
+		v.update(func() { v.hosts[first.Decoy].slots[first] = &modelSlot{hasJob: true} })
+		_, err := member.Enter(v.ctx)
+		testenv.RequireNoError(v.t, err)
 		member.SetSlot(first, 0)
 		member.Leave()
-		testenv.RequireNoError(t, v.runConnection())
+		testenv.RequireNoError(v.t, v.runConnection())
 		run(v)
 	})
 }
@@ -70,30 +80,58 @@ func (v *visitModel) joinVisit(sessionID string) *visit.Member {
 	}, func(*visit.Member) {})
 }
 
+// modelSession is a lease, and the state of its relay.
+type modelSession struct {
+	member   *visit.Member
+	name     visit.Slot
+	slot     *modelSlot
+	gate     *snapshotgate.Session
+	isMarked bool
+}
+
+func startSessionLocked(member *visit.Member, name visit.Slot, slot *modelSlot) *modelSession {
+	slot.leaseCount++
+	slot.schedule.RecordUse(time.Now())
+	return &modelSession{member: member, name: name, slot: slot, gate: slot.gate.OpenSession()}
+}
+
+func (s *modelSession) closeLocked() {
+	s.gate.Close()
+	s.slot.leaseCount--
+	s.slot.schedule.RecordSessionEnd(time.Now())
+}
+
 // runConnection behaves as a proxy does.
 func (v *visitModel) runConnection() error {
 	ctx, cancel := context.WithTimeout(v.ctx, 20*time.Second)
 	defer cancel()
-	var session link.Ownership
-	v.update(func() { v.sessionCount++; session.LegID = v.sessionCount })
-	member := v.joinVisit(fmt.Sprint("s", session.LegID))
+	var sessionID string
+	v.update(func() { v.sessionCount++; sessionID = fmt.Sprint("s", v.sessionCount) })
+	member := v.joinVisit(sessionID)
 	defer member.Leave()
 	for {
 		state, err := member.Enter(ctx)
 		if err != nil {
 			return err
 		}
-		slot, generation, err := v.openSession(ctx, member, state.Slot, session)
-		switch current := member.GetStatus().State; {
-		case slot != nil:
-			defer v.update(func() { delete(slot.sessions, session) })
+		var session *modelSession
+		if err = visit.ErrSlotGone; state.HasSlot() {
+			session, err = v.openSession(ctx, member, state.Slot)
+		}
+		switch current := member.GetStatus(); {
+		case session != nil:
+			defer v.endSession(session)
 			member.KeepVisit()
-			member.RaiseSlotGeneration(state.Slot, generation)
-			return v.runCommands(ctx, member, link.ArchiveJob{Slot: state.Slot, Key: visitKey, IdleSession: session}, slot)
+			member.MarkShared(state.Slot)
+			return v.runCommands(ctx, session)
 		case current.Slot != state.Slot:
 			err = nil
-		case errors.Is(err, visit.ErrSlotGone) && CanRestore(current):
-			err = Restore(ctx, member, v, current)
+		case !errors.Is(err, visit.ErrSlotGone):
+		case CanRestore(current):
+			err = Restore(ctx, member, v, current.State)
+			member.Release()
+		case member.RemoveSlot(state.Slot, true):
+			err = nil
 		}
 		if err != nil {
 			return err
@@ -101,18 +139,28 @@ func (v *visitModel) runConnection() error {
 	}
 }
 
+// endSession sometimes leaves the lease behind, as an idle client or a lost proxy does.
+func (v *visitModel) endSession(session *modelSession) {
+	v.update(func() {
+		if !v.hasFaults || v.random.IntN(8) > 0 {
+			session.closeLocked()
+		}
+	})
+}
+
 // partitionedTargets is the view of a proxy that cannot reach a host which serves other connections.
 type partitionedTargets struct{ *visitModel }
 
 func (partitionedTargets) IsSilent(string) bool { return true }
 
-// openSession returns neither a slot nor an error if the slot has been replaced.
-func (v *visitModel) openSession(ctx context.Context, member *visit.Member, name visit.Slot, session link.Ownership) (opened *modelSlot, generation uint64, err error) {
+// openSession returns neither a session nor an error if the slot has been replaced.
+func (v *visitModel) openSession(ctx context.Context, member *visit.Member, name visit.Slot) (opened *modelSession, err error) {
+	var generation uint64
 	ctx, cancel := context.WithCancel(ctx)
 	var targets Targets = v
 	var partitionDuration time.Duration
 	v.update(func() {
-		if v.hasPartitions && v.random.IntN(2) == 0 {
+		if v.hasFaults && v.random.IntN(2) == 0 {
 			targets, partitionDuration = partitionedTargets{v}, time.Duration(v.random.IntN(2000))*time.Millisecond
 		}
 	})
@@ -125,82 +173,74 @@ func (v *visitModel) openSession(ctx context.Context, member *visit.Member, name
 	})
 	sleep.For(ctx, partitionDuration)
 	err = v.callSlot(ctx, name, func() uint64 { return member.GetStatus().GetSlotGeneration(name) }, func(slot *modelSlot) error {
-		if slot.sessions == nil {
-			slot.sessions = map[link.Ownership]bool{}
-		}
-		slot.sessions[session] = true
 		slot.generation++
-		opened, generation = slot, slot.generation
+		opened, generation = startSessionLocked(member, name, slot), slot.generation
 		return nil
 	})
 	cancel()
 	if replacement.Wait(); !isReplaced {
-		return opened, generation, err
+		member.RaiseSlotGeneration(name, generation)
+		return opened, err
 	}
 	if opened != nil {
-		v.update(func() { delete(opened.sessions, session) })
+		v.update(opened.closeLocked)
 	}
-	return nil, 0, nil
+	return nil, nil //nolint:nilnil // The caller reads the state again.
 }
 
-// runCommands sometimes saves the slot under its session, at any time.
-func (v *visitModel) runCommands(ctx context.Context, member *visit.Member, job link.ArchiveJob, slot *modelSlot) error {
-	outputMutex := make(chan struct{}, 1) // A sync.Mutex would stop the clock.
-	isMarked := false
+// runCommands admits each output as a relay does.
+func (v *visitModel) runCommands(ctx context.Context, session *modelSession) error {
 	for range 1 + v.drawInt(3) {
-		output, err := v.runCommand(ctx, job.Slot, slot)
+		output, err := v.runCommand(ctx, session)
 		if err != nil {
 			return err
 		}
-		outputMutex <- struct{}{}
-		if !isMarked {
-			member.MarkDirty(job.Slot)
-			isMarked = true
+		if !session.isMarked || output.followsSnapshot {
+			session.member.MarkDirty(session.name)
+			session.isMarked = true
 		}
-		state, err := member.WaitForChanges(ctx)
-		if err == nil && state.Slot == job.Slot {
-			v.observeOutput(output)
-		}
-		if <-outputMutex; err != nil || state.Slot != job.Slot {
+		state, err := session.member.WaitForChanges(ctx)
+		if err != nil || state.Slot != session.name {
 			return errors.Join(err, visit.ErrConflict)
 		}
-		if v.hasFaults() && v.drawInt(3) == 0 {
-			go NewArchiver(v.ctx, v.proxy, v, func(string) {}).SaveConnectedSlot(v.ctx, job, func() {
-				outputMutex <- struct{}{}
-				isMarked = false
-				<-outputMutex
-			})
-			v.sleepUpTo(time.Second)
-		}
+		v.observeOutput(output)
+		v.pauseSometimes()
 	}
 	return nil
 }
 
-func (v *visitModel) hasFaults() (hasFaults bool) {
-	v.update(func() { hasFaults = v.hasPartitions })
-	return hasFaults
+// pauseSometimes allows a snapshot beside a session during faults.
+func (v *visitModel) pauseSometimes() {
+	var isPaused bool
+	if v.update(func() { isPaused = v.hasFaults && v.random.IntN(4) == 0 }); isPaused {
+		v.sleepUpTo(3 * link.SessionIdleTime)
+	}
 }
 
 // runCommand returns what the slot shows. Each command must see all that was shown before it began.
-func (v *visitModel) runCommand(ctx context.Context, name visit.Slot, slot *modelSlot) (output modelOutput, err error) {
+func (v *visitModel) runCommand(ctx context.Context, session *modelSession) (output modelOutput, err error) {
 	v.update(func() { output.minimumCount = len(v.seen) })
-	err = v.callHost(ctx, name.Decoy, func(host *modelHost) error {
-		if host.slots[name] != slot {
+	session.gate.RecordInput()
+	v.pauseSometimes()
+	err = v.callHost(ctx, session.name.Decoy, func(host *modelHost) error {
+		slot := session.slot
+		if host.slots[session.name] != slot {
 			return visit.ErrSlotGone
 		}
 		if v.random.IntN(2) == 0 || len(slot.writes) == 0 {
 			v.writeLocked(slot)
 			slot.hasJob = true
 		}
-		output.writes = slot.writes
+		output.writes, output.followsSnapshot = slot.writes, session.gate.RecordOutput()
 		return nil
 	})
 	return output, err
 }
 
 type modelOutput struct {
-	writes       []int
-	minimumCount int
+	writes          []int
+	minimumCount    int
+	followsSnapshot bool
 }
 
 func (v *visitModel) observeOutput(output modelOutput) {
@@ -214,18 +254,28 @@ func (v *visitModel) observeOutput(output modelOutput) {
 	})
 }
 
-// startJobs has a new proxy archive each unconfirmed slot, idle or not. That proxy crashes after lifetime.
+// startJobs repeats a job for each slot outside of its schedule. Its proxy crashes after lifetime.
 func (v *visitModel) startJobs(lifetime time.Duration) {
-	ctx, cancel := context.WithCancel(v.ctx)
-	time.AfterFunc(lifetime, cancel)
-	archiver := NewArchiver(ctx, v.newProxy(ctx), v, func(string) {})
 	v.update(func() {
 		for _, host := range v.hosts {
-			for name, slot := range host.slots {
-				if slot.generation != slot.confirmedGeneration {
-					archiver.StartJob(link.ArchiveJob{Slot: name, Key: visitKey, Ticket: slot.generation})
-				}
+			for name := range host.slots {
+				go v.startJob(link.ArchiveJob{Slot: name, Key: visitKey, IsRefresh: v.random.IntN(2) == 0}, lifetime)
 			}
+		}
+	})
+}
+
+// expectCopy requires a current archive after delay, unless the visit has lost its slot.
+func (v *visitModel) expectCopy(delay time.Duration) {
+	time.Sleep(delay)
+	state := v.readState()
+	if !state.HasSlot() {
+		return
+	}
+	v.update(func() {
+		slot := v.hosts[state.Slot.Decoy].slots[state.Slot]
+		if slot != nil && slot.generation >= state.GetSlotGeneration(state.Slot) && state.IsDirty() {
+			v.t.Errorf("the visit is dirty after %s beside %d idle sessions", delay, slot.leaseCount)
 		}
 	})
 }
@@ -244,7 +294,7 @@ func (v *visitModel) setPaused(hostName string, isPaused bool) {
 
 // runFaults has logins that race with uploads, crashes of proxies, pauses, partitions, and empty or old disks.
 func (v *visitModel) runFaults() {
-	v.update(func() { v.maxDelay, v.hasPartitions = 30*time.Millisecond, true })
+	v.update(func() { v.maxDelay, v.hasFaults = 30*time.Millisecond, true })
 	var actors sync.WaitGroup
 	for range 16 {
 		actors.Go(func() {
@@ -258,23 +308,23 @@ func (v *visitModel) runFaults() {
 		v.startJobs(time.Duration(1+v.drawInt(20)) * 100 * time.Millisecond)
 	}
 	actors.Wait()
-	v.update(func() { v.maxDelay, v.hasPartitions = time.Millisecond, false })
+	v.update(func() { v.maxDelay, v.hasFaults = time.Millisecond, false })
 	for _, name := range hostNames {
 		v.setPaused(name, false)
 	}
+	v.expectCopy(recoveryBound)
 	time.Sleep(2 * time.Minute)
 }
 
 // checkSurvival requires that a visit, unless it has lost its slot while it was dirty, survives the loss of its host.
 func (v *visitModel) checkSurvival() (isServed bool) {
 	if err := v.runConnection(); err != nil {
-		if !errors.Is(err, visit.ErrSlotGone) || !v.readState().IsDirty() {
+		if !errors.Is(err, visit.ErrSlotGone) && !errors.Is(err, visit.ErrLost) || !v.readState().IsDirty() {
 			v.t.Errorf("a login without faults: %v", err)
 		}
 		return false
 	}
-	v.startJobs(time.Minute)
-	time.Sleep(time.Second)
+	v.expectCopy(copyBound)
 	v.setPaused(v.readState().Slot.Decoy, true)
 	startTime := time.Now()
 	if err := v.runConnection(); err != nil || time.Since(startTime) > 2*time.Second {
@@ -301,14 +351,13 @@ func TestModel(t *testing.T) {
 
 func TestHostThatIsBrieflyAwayKeepsItsVisit(t *testing.T) {
 	runModel(t, 0, func(v *visitModel) {
-		v.startJobs(time.Minute)
-		time.Sleep(time.Second)
+		v.expectCopy(copyBound)
 		before := v.readState()
 		v.setPaused(before.Slot.Decoy, true)
 		time.AfterFunc(900*time.Millisecond, func() { v.setPaused(before.Slot.Decoy, false) })
 		testenv.RequireNoError(v.t, v.runConnection())
 		slotCount := len(v.hosts["full-2"].slots) + len(v.hosts["full-3"].slots)
-		if after := v.readState(); !CanRestore(before) || after.Slot != before.Slot || v.lastNumber <= len(v.seen) || slotCount > 0 {
+		if after := v.readState(); !CanRestore(visit.Status{State: before}) || after.Slot != before.Slot || v.lastNumber <= len(v.seen) || slotCount > 0 {
 			v.t.Errorf("the slot is %v beside %d others, expected only %v after an unused restore", after.Slot, slotCount, before.Slot)
 		}
 	})

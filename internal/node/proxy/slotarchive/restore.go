@@ -65,7 +65,7 @@ func ReplaceSilentSlot(ctx context.Context, member *visit.Member, targets Target
 			break
 		}
 		switch {
-		case !CanRestore(status.State) || !targets.IsSilent(awaited.Decoy):
+		case !CanRestore(status) || !targets.IsSilent(awaited.Decoy):
 		case candidate == nil:
 			var err error
 			basis = status.State
@@ -83,8 +83,10 @@ func ReplaceSilentSlot(ctx context.Context, member *visit.Member, targets Target
 	return isReplaced, nil
 }
 
-// CanRestore reports whether the archive of state has all that the visit has seen.
-func CanRestore(state visit.State) bool { return state.HasArchive() && !state.IsDirty() }
+// CanRestore reports whether the archive has all that the visit has seen, and a restore would not end the failover of its writer.
+func CanRestore(status visit.Status) bool {
+	return status.HasArchive() && !status.IsDirty() && !status.IsWriterConnected
+}
 
 // restoreArchive returns neither a candidate nor an error if the visit has changed since basis.
 func restoreArchive(ctx context.Context, member *visit.Member, targets Targets, basis visit.State) (Candidate, error) {

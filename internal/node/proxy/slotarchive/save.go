@@ -1,12 +1,11 @@
-// Package slotarchive keeps a copy of each departed visit's slot at the visit's owners, and continues
+// Package slotarchive keeps a copy of each visit's slot at the visit's owners, and continues
 // the visit from that copy when the slot's host is lost. It never reads an archive.
 //
-// A visit is dirty or clean. Each connection makes it dirty after its session has opened in the slot,
-// and before its first output. Only an Archiver makes it clean: it reads the visit's state, takes a snapshot
-// while the slot has no session, and commits that if no connection has made the visit dirty since the read.
-// A sole, idle session may remain if it makes the visit dirty again before its next output.
-// A clean visit has therefore seen nothing that its archive lacks. Only a clean visit gets another slot,
-// after which no connection can make it dirty in the old one, and so none is answered there.
+// A visit is dirty or clean. Each connection makes it dirty before its first output, and again before its first
+// output after the start of a snapshot, which the host flags. Only an Archiver makes it clean: it reads the visit's
+// state, then takes a snapshot, and commits that if no connection has made the visit dirty since the read.
+// A clean visit has therefore seen nothing that its archive lacks. Another connection gives only a clean visit a
+// new slot, after which none can make it dirty in the old one, and so none is answered there.
 package slotarchive
 
 import (
@@ -19,8 +18,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"decoysplice/internal/base/backoff"
-	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/link"
 	"decoysplice/internal/visit"
 )
@@ -31,12 +28,14 @@ const (
 	// jobTimeout allows for a slot's whole disk.
 	jobTimeout         = 5 * time.Minute
 	uploadAttemptLimit = 2
+	// requestTimeout bounds a step that moves no snapshot, so that the jobs of unreachable visits do not fill jobLimit.
+	requestTimeout = 5 * time.Second
 )
 
 // Sources reaches the slots of jobs. Its methods are those of pool.Pool.
 type Sources interface {
 	OpenSnapshot(ctx context.Context, job link.ArchiveJob, minGeneration uint64) (_ io.Reader, generation uint64, _ error)
-	ConfirmArchive(ctx context.Context, job link.ArchiveJob)
+	ReportArchive(ctx context.Context, job link.ArchiveJob, result link.SlotAction)
 }
 
 // Archiver runs the jobs that agents send to a proxy. It is safe for concurrent use.
@@ -75,69 +74,84 @@ func (a *Archiver) StartJob(job link.ArchiveJob) {
 	}()
 }
 
+// runJob reports nothing if the agent should simply repeat job.
 func (a *Archiver) runJob(job link.ArchiveJob) {
-	ctx, cancel := context.WithTimeout(a.ctx, jobTimeout)
-	defer cancel()
-	// The agent's own job follows an early one, and reports a failure.
-	if err := a.saveSlot(ctx, job, func() {}); !job.IsEarly && a.checkResult(job, err) {
-		a.sources.ConfirmArchive(ctx, job)
-	}
-}
-
-// SaveConnectedSlot runs a job with an IdleSession, whose next output after the call of expectNextMark
-// must make the visit dirty again. It reports whether the slot needs no further attempt.
-func (a *Archiver) SaveConnectedSlot(ctx context.Context, job link.ArchiveJob, expectNextMark func()) (isDone bool) {
-	jobContext, cancel := context.WithTimeout(ctx, jobTimeout)
-	defer cancel()
-	err := a.saveSlot(jobContext, job, expectNextMark)
-	return ctx.Err() != nil || a.checkResult(job, err)
-}
-
-// checkResult logs a failure, unless the visit has merely used its slot.
-func (a *Archiver) checkResult(job link.ArchiveJob, err error) (isDone bool) {
-	isDone = err == nil || errors.Is(err, visit.ErrSlotGone)
-	if !isDone && !errors.Is(err, visit.ErrConflict) && !link.IsRefusal(err, link.ErrSlotInUse) {
-		a.countResult("failed")
-		a.warnings.Do(func() {
-			slog.Warn("a visit's slot has no archive yet", "decoy", job.Slot.Decoy, "session", job.Slot.SessionID, "error", err)
-		})
-	}
-	return isDone
-}
-
-// saveSlot also succeeds if the visit needs no archive of the slot.
-func (a *Archiver) saveSlot(ctx context.Context, job link.ArchiveJob, expectNextMark func()) error {
 	member := a.visits.Observe(job.Key)
 	defer member.Leave()
-	basis, err := member.BeginArchive(ctx, job.Slot)
-	if err != nil || basis.Slot != job.Slot || !basis.IsDirty() {
-		return err
+	basis, isNeeded, err := a.beginArchive(member, job)
+	if err != nil {
+		a.logFailure(job, err)
+		return
 	}
-	expectNextMark()
-	startTime, exitDelay := time.Now(), backoff.Backoff{Minimum: 10 * time.Millisecond, Maximum: 500 * time.Millisecond}
-	for failureCount := 0; ; {
-		isRepeatable, err := a.uploadSnapshot(ctx, member, job, basis)
-		if job.IsEarly && link.IsRefusal(err, link.ErrSlotInUse) { // The session and its programs may be ending.
-			isRepeatable = sleep.For(ctx, exitDelay.RecordFailure()) && time.Since(startTime) < link.ArchiveDelay && member.GetStatus().Generation == basis.Generation
-		} else {
-			failureCount++ // The member avoids an owner that has failed it.
+	result := link.SlotConfirmArchive
+	if isNeeded {
+		switch err := a.saveSlot(member, job, basis); {
+		case errors.Is(err, visit.ErrConflict), errors.Is(err, visit.ErrSlotGone), link.IsRefusal(err, link.ErrSlotInUse):
+			return
+		case err != nil:
+			a.logFailure(job, err)
+			result = link.SlotFailArchive
 		}
-		if !isRepeatable || failureCount == uploadAttemptLimit {
+	}
+	ctx, cancel := context.WithTimeout(a.ctx, requestTimeout)
+	defer cancel()
+	a.sources.ReportArchive(ctx, job, result)
+}
+
+func (a *Archiver) logFailure(job link.ArchiveJob, err error) {
+	a.countResult("failed")
+	a.warnings.Do(func() {
+		slog.Warn("a visit's slot has no archive yet", "decoy", job.Slot.Decoy, "session", job.Slot.SessionID, "error", err)
+	})
+}
+
+// beginArchive changes nothing at the owners unless isNeeded.
+func (a *Archiver) beginArchive(member *visit.Member, job link.ArchiveJob) (basis visit.State, isNeeded bool, _ error) {
+	ctx, cancel := context.WithTimeout(a.ctx, requestTimeout)
+	defer cancel()
+	state, err := member.ReadCommittedState(ctx)
+	hasUnusedLog := state.SoleWriter != "" && !job.HasLease && !member.GetStatus().IsWriterConnected
+	if err != nil || !state.IsDirty() && !job.IsRefresh && !hasUnusedLog {
+		return state, false, err
+	}
+	basis, err = member.BeginArchive(ctx, job.Slot)
+	return basis, basis.Slot == job.Slot && basis.IsWritten(), err
+}
+
+func (a *Archiver) saveSlot(member *visit.Member, job link.ArchiveJob, basis visit.State) error {
+	ctx, cancel := context.WithTimeout(a.ctx, jobTimeout)
+	defer cancel()
+	for attemptCount := 1; ; attemptCount++ { // The member avoids an owner that has failed it.
+		if isRepeatable, err := a.uploadSnapshot(ctx, member, job, basis); !isRepeatable || attemptCount == uploadAttemptLimit {
 			return err
 		}
 	}
 }
 
 func (a *Archiver) uploadSnapshot(ctx context.Context, member *visit.Member, job link.ArchiveJob, basis visit.State) (isRepeatable bool, _ error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	snapshot, generation, err := a.sources.OpenSnapshot(ctx, job, basis.GetSlotGeneration(job.Slot))
+	transferContext, endTransfer := context.WithCancel(ctx)
+	defer endTransfer()
+	snapshot, generation, err := a.sources.OpenSnapshot(transferContext, job, basis.GetSlotGeneration(job.Slot))
 	if err != nil {
 		return false, err
 	}
 	member.RaiseSlotGeneration(job.Slot, generation)
-	if err = member.SaveArchive(ctx, basis, snapshot); err == nil {
+	if err = member.SaveArchive(ctx, basis, transferReader{snapshot, endTransfer}, job.HasLease); err == nil {
 		a.countResult("saved")
 	}
 	return err != nil && !errors.Is(err, visit.ErrConflict), err
+}
+
+// transferReader ends a transfer with its last byte. The agent sends no job during one, and the commit may wait long for a majority.
+type transferReader struct {
+	snapshot    io.Reader
+	endTransfer func()
+}
+
+func (r transferReader) Read(buffer []byte) (int, error) {
+	size, err := r.snapshot.Read(buffer)
+	if err != nil {
+		r.endTransfer()
+	}
+	return size, err
 }

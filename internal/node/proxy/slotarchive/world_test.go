@@ -15,6 +15,8 @@ import (
 
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/link"
+	"decoysplice/internal/node/agent/archiveschedule"
+	"decoysplice/internal/node/decoyhost/snapshotgate"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/visit"
 )
@@ -31,9 +33,10 @@ var (
 type modelSlot struct {
 	writes     []int
 	generation uint64
-	sessions   map[link.Ownership]bool
-	// confirmedGeneration stands for the ticket of an agent.
-	confirmedGeneration uint64
+	gate       snapshotgate.Gate
+	// The next three are the agent's.
+	schedule                  archiveschedule.Schedule
+	leaseCount, transferCount int
 	// hasJob is set while a background job can write. A restore ends it.
 	hasJob bool
 }
@@ -42,7 +45,7 @@ type modelHost struct {
 	isPaused bool
 	slots    map[visit.Slot]*modelSlot
 	// oldDisk is a copy of the idle slots.
-	oldDisk map[visit.Slot]modelSlot
+	oldDisk map[visit.Slot]*modelSlot
 }
 
 // world has real owners, and hosts that follow the contracts of Sources and Targets.
@@ -56,6 +59,7 @@ type world struct {
 	maxDelay   time.Duration
 	hosts      map[string]*modelHost
 	lastNumber int
+	hasFaults  bool
 }
 
 func newWorld(ctx context.Context, seed uint64) *world {
@@ -146,9 +150,13 @@ func (w *world) callSlot(ctx context.Context, name visit.Slot, minGeneration fun
 
 func (w *world) OpenSnapshot(ctx context.Context, job link.ArchiveJob, minGeneration uint64) (snapshot io.Reader, generation uint64, err error) {
 	err = w.callSlot(ctx, job.Slot, func() uint64 { return minGeneration }, func(slot *modelSlot) error {
-		if len(slot.sessions) > 1 || len(slot.sessions) == 1 && !slot.sessions[job.IdleSession] {
+		attempt, isBegun := slot.gate.BeginSnapshot(slot.leaseCount)
+		if !isBegun {
 			return fmt.Errorf("%w: %w", link.ErrRefused, link.ErrSlotInUse)
 		}
+		defer attempt.End()
+		slot.transferCount++
+		context.AfterFunc(ctx, func() { w.update(func() { slot.transferCount-- }) })
 		content, err := json.Marshal(slot.writes)
 		snapshot, generation = bytes.NewReader(content), slot.generation
 		return err
@@ -156,12 +164,48 @@ func (w *world) OpenSnapshot(ctx context.Context, job link.ArchiveJob, minGenera
 	return snapshot, generation, err
 }
 
-func (w *world) ConfirmArchive(_ context.Context, job link.ArchiveJob) {
+func (w *world) ReportArchive(_ context.Context, job link.ArchiveJob, result link.SlotAction) {
+	w.delayStep()
 	w.update(func() {
-		if slot := w.hosts[job.Slot.Decoy].slots[job.Slot]; slot != nil && len(slot.sessions) == 0 {
-			slot.confirmedGeneration = job.Ticket
+		switch slot := w.hosts[job.Slot.Decoy].slots[job.Slot]; {
+		case slot == nil, w.isLostLocked():
+		case result == link.SlotConfirmArchive:
+			slot.schedule.RecordConfirmation(time.Now(), job.Ticket, slot.leaseCount > 0)
+		default:
+			slot.schedule.RecordFailure(time.Now(), job.Ticket)
 		}
 	})
+}
+
+// isLostLocked decides on one job or report.
+func (w *world) isLostLocked() bool { return w.hasFaults && w.random.IntN(4) == 0 }
+
+// runAgents sends each due job to a proxy of its own, which may crash during faults.
+func (w *world) runAgents() {
+	for sleep.For(w.ctx, 100*time.Millisecond) {
+		w.update(func() {
+			for _, host := range w.hosts {
+				for name, slot := range host.slots {
+					job, isDue := slot.schedule.TakeJob(time.Now(), slot.leaseCount > 0)
+					if job.Slot, job.Key = name, visitKey; !isDue || host.isPaused || slot.transferCount > 0 || w.isLostLocked() {
+						continue
+					}
+					lifetime := time.Minute
+					if w.hasFaults {
+						lifetime = time.Duration(1+w.random.IntN(20)) * 100 * time.Millisecond
+					}
+					go w.startJob(job, lifetime)
+				}
+			}
+		})
+	}
+}
+
+// startJob uses a new proxy, which crashes after lifetime.
+func (w *world) startJob(job link.ArchiveJob, lifetime time.Duration) {
+	ctx, cancel := context.WithCancel(w.ctx)
+	time.AfterFunc(lifetime, cancel)
+	NewArchiver(ctx, w.newProxy(ctx), w, func(string) {}).StartJob(job)
 }
 
 func (w *world) IsSilent(name string) (isSilent bool) {
@@ -185,6 +229,7 @@ func (w *world) RestoreSlot(ctx context.Context, openSnapshot func() io.ReadClos
 		w.lastNumber++
 		candidate.name.Leg = w.lastNumber
 		host.slots[candidate.name] = slot
+		slot.schedule.RecordUse(time.Now())
 		return nil
 	})
 }
@@ -229,16 +274,17 @@ func (w *world) injectFault() {
 	case kind < 10:
 		host.slots = map[visit.Slot]*modelSlot{}
 	case kind < 12:
-		host.oldDisk = map[visit.Slot]modelSlot{}
+		host.oldDisk = map[visit.Slot]*modelSlot{}
 		for name, slot := range host.slots {
-			if len(slot.sessions) == 0 {
-				host.oldDisk[name] = modelSlot{writes: slot.writes, generation: slot.generation}
+			if slot.leaseCount == 0 {
+				host.oldDisk[name] = &modelSlot{writes: slot.writes, generation: slot.generation}
 			}
 		}
 	case kind < 14 && host.oldDisk != nil:
 		host.slots = map[visit.Slot]*modelSlot{}
 		for name, slot := range host.oldDisk {
-			host.slots[name] = &slot
+			host.slots[name] = slot
+			slot.schedule.RecordUse(time.Now())
 		}
 		host.oldDisk = nil
 	default:
