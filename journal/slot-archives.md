@@ -62,13 +62,23 @@ The agent's `spool.db` detected an old copy of a host's directory, unless it was
 
 ## Saving idle connections
 
-It works, and is on. The connection's proxy takes the snapshot after 2 to 4 s without a message, if its session is the slot's only one. Three things were needed:
+The first version had three mechanisms: the agent's job for a slot without a lease, an *early job* from the proxy of a slot's first connection, and an *idle saver* in each relay that had marked the slot, for a sole session that no replay could restore. Each rested on a prediction, and testers found eleven ways in which none of them ran ([trace-1](bugs/trace-1.md) lists them). One rule replaced them: **while the owners call a visit dirty, its job is repeated**.
 
-- The next *output* marks the visit, not the next input. Otherwise a key that is typed at a dead host would end the visit.
-- The host checks the leg's epoch, so that a proxy that has lost the session cannot save it under its successor.
-- A session that can fail over is left alone, since an archive frees the log that its replay needs.
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who repeats the job | The slot's agent, for as long as the slot exists: every 2 s while it has a lease, every second until a departed visit is confirmed, and then after 8, 64 and 512 s. A job for a clean visit only reads its record | The owners, which know the flag. Three would send each job, a witness has no link for jobs, and none knows when a slot is idle. A notice from the relay that marks: one lost message would again lose the copy |
+| How a relay learns of a snapshot that another proxy has asked for | The host flags each session's next output, and the relay marks the visit before it delivers that. The order of the stream is the only synchronization | A handshake through the record, which a lost proxy would block. A message of its own, which would shift the positions that a takeover counts |
+| When a session marks | At an output. A key that is typed at a dead host must not end the visit | At its first input, which hid one round trip of a returning connection. Only a session that may be spliced still does that |
+| A session that could fail over | It is archived too. `State.SoleWriter` keeps the log for it, and logins wait for its failover as they do for a dirty visit's | Leaving it to the replay, which may diverge, lack its transcript or find no slot. Restoring at once for a login, which would close a connection that survives otherwise |
+| After a session's end | Another snapshot, even of a clean visit. A shell writes its history then, and an archive with a running shell would show a reboot | |
+| Retries | Only a reported failure lengthens the delay, to a minute at most. A transfer holds jobs back only while its proxy's connection works | Doubling after each unanswered job: a dead proxy then delayed the next one |
+| The time for which a connected slot is frozen | The host's budget: 10 s at once, then a twentieth | A pause of 20 times each save's duration, which made the second archive of 120 MB a minute late |
 
-The loss of the host still closes the connection, but the next login continues. The cost is one round trip before the next output, and a snapshot in each pause, for at most a twentieth of the session's time. A database with unlogged tables is not saved while connected.
+A session that may be spliced still prevents snapshots, since its outputs bypass the relay. A busy one is not saved either.
+
+**Costs.** A slot's first connection is saved 1 s after its end, where the early job took 22 ms. Each pause of 2 to 4 s costs a snapshot, and the next reply two rounds with the owners. A login beside an idle first connection whose host is silent waits for that connection's failover, up to `lease_grace_period`. The link is version 6, because an earlier proxy would ignore the flag.
+
+**Wrong guess.** The first design had no snapshot after a session's end if the visit was clean. Nothing that the attacker had seen would have been missing, but `.bash_history` would.
 
 ## Evidence
 
@@ -79,7 +89,7 @@ The loss of the host still closes the connection, but the next login continues. 
 
 ## Rules in detail
 
-A second after a written visit's last connection, its bundled host takes a snapshot of the slot, and a proxy [stores](../docs/visits.md#storage) that as the visit's archive. It does the same for a sole connection that has been idle for 2 to 4 s, unless a replay could restore that. The snapshot freezes the slot's running programs with `ptrace`, for about 3 ms in a small shell and up to 0.2 s in a database. It is repeated if a sleeping program wakes, shortens no blocked write, and yields to a login or an input. PostgreSQL with an unlogged table is restarted for it, with the settings that it had; beside a session or a local client, [the table is dumped](database-flush.md) instead. What the host's disk does not take passes through its memory, up to 256 MiB at a time. The archive is current until the slot's next output. `slots_unarchived` counts the visits that are connected or wait for one, and `slot_archives_total` the outcomes.
+A second after a visit's last connection, or once all have been idle for 2 to 4 s, its bundled host takes a snapshot of the slot, and a proxy [stores](../docs/visits.md#storage) that as the visit's archive. The snapshot freezes the slot's running programs with `ptrace`, for about 3 ms in a small shell and up to 0.2 s in a database. It is repeated if a sleeping program wakes, shortens no blocked write, and yields to a login or a message. PostgreSQL with an unlogged table is restarted for it, with the settings that it had; beside a session or a local client, [the table is dumped](database-flush.md) instead. What the host's disk does not take passes through its memory, up to 256 MiB at a time. The archive is current until the slot's next output. `slots_unarchived` counts the visits that are connected or wait for one, and `slot_archives_total` the outcomes.
 
 A login restores a current archive on another host if its slot is gone, or if its host is still silent 1 s after the connection began. The old slot then never answers again. A host that returns before that keeps the visit and its programs. The copy has what a [suspension](../docs/visits.md#suspension) keeps. If programs or a server were running, it shows a reboot, and a database recovers its committed rows. The hosts need the same `real` setting and privileges, and images with the same packages and accounts.
 

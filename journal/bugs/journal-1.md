@@ -14,15 +14,15 @@ Fixed for evictions, for a stop or a crash of the host's process, and by [archiv
 - **Fix for `MEMORY` tables:** their rows are written to files before a snapshot or a shutdown, and loaded after the start, without triggers. `CHECKSUM TABLE` must then agree. Only the archive's header makes a dump valid, so a crash never revives an older one. A first version wrote the columns as they are, which did not load again; strings are now hexadecimal.
 - **Fix for `MEMORY` tables at a crash:** process 1 runs that dump by itself before it ends the programs, for up to 15 s. The record has a random id, which only a complete dump writes to the files. The first version failed in a lab: without a seccomp listener, the server's `opendir` returns `ENOSYS`. Process 1 now keeps a copy of the listener, and lets `openat` continue meanwhile. The second failed in 3 of 10 runs, each with a snapshot under way at the crash, so the dump now waits for that snapshot's scripts.
 - **Fix for a full disk:** a snapshot was staged in the same store, so a slot that could not be suspended got no archive either. What the disk does not take now passes through memory, 256 MiB for all snapshots of a host.
-- **Fix for the second after a connection:** the proxy of a slot's first connection starts an archive when that ends, and the host takes it once no program or server runs. In a lab on a 32-core VM at a load average of 100,
+- **Fix for the second after a connection,** since [removed](../slot-archives.md#saving-idle-connections): the proxy of a slot's first connection starts an archive when that ends, and the host takes it once no program or server runs. In a lab on a 32-core VM at a load average of 100,
   25 shell visits were saved after 9 to 55 ms, with a median of 22 ms, instead of over a second. The agent's job still follows, and took 1 ms to find nothing to do.
   Sending the agent's own job at once was rejected: a slot is also idle while a vote or a failover replaces it, and its archive would refuse the successor.
 - **Open:** a slot is lost, and its visit refused, in the cases of the table below. None gives an older state.
-- **Open, not diagnosed:** in [a fault check](../final-promise-check.md#finds) of e4d91d46, one slot of 529 visits had no current archive 11 s after its last connection, and was lost with its host.
+- **Fixed as [late-archive](late-archive.md):** in [a fault check](../final-promise-check.md#finds) of e4d91d46, one slot of 529 visits had no current archive 11 s after its last connection, and was lost with its host.
 - **Rejected for a suspension:** copying a running database, whose crash recovery empties unlogged tables and advances sequences; and tar, for which Go writes no sparse files or sockets.
 - **Cost:** on a busy machine, a login and a read took 0.2 s at the median for SSH and MariaDB, with two thirds of the visits on disk. A restored slot has new inode numbers, change times and counters. After a crash, programs that ignore `SIGTERM` run for 3 s (20 s in a database's slot) without recording or a memory limit. Each write to a controller replaces a file of up to 18 KiB.
 - **Evidence,** before the fix for other state: `field.yaml` at scale 0.03 for 8 minutes, with so few descriptors that hosts had no spare resources, ended with 407 visits on disk and no violation, in only 4 reads of state. It lost 19 visits, 16 with programs and 3 with cron jobs, and 23 of their logins were refused. 180 visits that each read back a counter, with 60 slots in memory and two restarts each of the agent and the host, had no wrong read in 2,929 connections.
-- **Test:** `TestVisitsSurviveEvictionAndARestartOfTheirHost`, `TestRestoredShellHasItsFiles`, `TestRestoredDatabaseHasItsRows`, `TestSlotsThatCannotBeSuspendedAreEvictedLast`, `TestSlotStoreIsBoundedAndDetectsDamage`. `TestShellThatWasShutDownShowsAReboot`, `TestRealOpenSSHThatWasShutDownShowsAReboot`, `TestDatabaseThatWasShutDownHasItsRows`, `TestSlotWithAFullDiskIsRebooted`, `TestEvictedConnectionKeepsItsFiles`, `TestRealServersKeepTheirWritesThroughCrashesOfTheirHost`, `TestRecoveryRollsNoSlotBack`, `TestPathsBeyondTheLimitOfSystemCallsAreRestored`, `TestMemoryTablesSurviveASnapshotAndAReboot`. `TestSnapshotStaysInMemoryIfTheDiskHasNoSpace`. `TestSlotIsArchivedAtTheEndOfItsFirstConnection` also shows the loss after a later connection. `TestEvictedVisitIsRefused` shows a slot that passes through memory, and one that is too large.
+- **Test:** `TestVisitsSurviveEvictionAndARestartOfTheirHost`, `TestRestoredShellHasItsFiles`, `TestRestoredDatabaseHasItsRows`, `TestSlotsThatCannotBeSuspendedAreEvictedLast`, `TestSlotStoreIsBoundedAndDetectsDamage`. `TestShellThatWasShutDownShowsAReboot`, `TestRealOpenSSHThatWasShutDownShowsAReboot`, `TestDatabaseThatWasShutDownHasItsRows`, `TestSlotWithAFullDiskIsRebooted`, `TestEvictedConnectionKeepsItsFiles`, `TestRealServersKeepTheirWritesThroughCrashesOfTheirHost`, `TestRecoveryRollsNoSlotBack`, `TestPathsBeyondTheLimitOfSystemCallsAreRestored`, `TestMemoryTablesSurviveASnapshotAndAReboot`. `TestSnapshotStaysInMemoryIfTheDiskHasNoSpace`. `TestKnownIssueOfABusyVisitThatEndsWithItsHost` shows the loss of a busy visit. `TestEvictedVisitIsRefused` shows a slot that passes through memory, and one that is too large.
 - **Second reader** (a model, by reading): Agreed for a full disk, before its fix. A hypervisor's snapshot of a whole machine is untried. For a busy connection, replicating the upper layer before each reply is expensive, not impossible, and was not measured.
 
 | Open case | Option | Assessment |

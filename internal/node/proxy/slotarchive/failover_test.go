@@ -35,10 +35,13 @@ func (v *visitModel) startCreator() *modelSession {
 	return session
 }
 
-func (v *visitModel) readLog(member *visit.Member) (err error) {
-	for _, err = range member.ReadDeltas(v.ctx, 0, 1, visit.WithPayloads) {
+func (v *visitModel) readLog(member *visit.Member) error {
+	for _, err := range member.ReadDeltas(v.ctx, 0, 1, visit.WithPayloads) {
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 func TestArchivedSessionFailsOverBeforeALoginRestores(t *testing.T) {
