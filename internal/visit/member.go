@@ -334,7 +334,9 @@ func (m *Member) sendIntentsLocked() {
 // must wait, or len(m.owners).
 func (m *Member) findBlockingOwnerLocked() int {
 	for index, owner := range m.owners {
-		if owner.isAvailable() && !owner.isPassed() {
+		// An owner that has missed a slot's removal grants no token, and a later promise keeps it from learning that record.
+		keepsRemovedSlot := owner.view != nil && owner.view.Record.HasSlot() && !m.record.HasSlot() && owner.view.Promise.isAbove(m.record.Ballot)
+		if owner.isAvailable() && !owner.isPassed() && !keepsRemovedSlot {
 			return index
 		}
 	}

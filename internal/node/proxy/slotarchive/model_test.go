@@ -23,7 +23,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestModel")
-	seedCount = flag.Uint64("seeds", 100, "number of seeds of TestModel")
+	seedCount = flag.Uint64("seeds", 200, "number of seeds of TestModel")
 )
 
 // A copy is due copyBound after a visit's last message, and recoveryBound after the last fault.
@@ -320,7 +320,7 @@ func (v *visitModel) runFaults() {
 func (v *visitModel) checkSurvival() (isServed bool) {
 	if err := v.runConnection(); err != nil {
 		if !errors.Is(err, visit.ErrSlotGone) && !errors.Is(err, visit.ErrLost) || !v.readState().IsDirty() {
-			v.t.Errorf("a login without faults: %v", err)
+			v.t.Errorf("a login without faults: %v, in the state %+v", err, v.readState())
 		}
 		return false
 	}

@@ -182,7 +182,7 @@ func (w *world) isLostLocked() bool { return w.hasFaults && w.random.IntN(4) == 
 
 // runAgents sends each due job to a proxy of its own, which may crash during faults.
 func (w *world) runAgents() {
-	for sleep.For(w.ctx, 100*time.Millisecond) {
+	for sleep.For(w.ctx, 250*time.Millisecond) {
 		w.update(func() {
 			for _, host := range w.hosts {
 				for name, slot := range host.slots {
