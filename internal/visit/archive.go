@@ -155,7 +155,7 @@ func (m *Member) SaveArchive(ctx context.Context, basis State, content io.Reader
 }
 
 func (m *Member) writeArchive(ctx context.Context, content io.Reader) (Blob, error) {
-	w, err := m.createBlob(ctx, 1, transferTimeout)
+	w, err := m.createBlobOn(ctx, m.selectBlobHolders(), 1, transferTimeout, true)
 	if err != nil {
 		return Blob{}, err
 	}

@@ -162,11 +162,6 @@ func (m *Member) rankHoldersLocked(groups []ownerGroup) (names []string) {
 	return names
 }
 
-// createBlob returns the writer of a new blob on the member's current owners.
-func (m *Member) createBlob(ctx context.Context, firstFrame uint64, timeout time.Duration) (*blobWriter, error) {
-	return m.createBlobOn(ctx, m.selectBlobHolders(), firstFrame, timeout)
-}
-
 func (m *Member) selectBlobHolders() []string {
 	m.mutex.Lock()
 	ownerNames := m.rankHoldersLocked(m.groups[len(m.groups)-1:])
@@ -174,11 +169,11 @@ func (m *Member) selectBlobHolders() []string {
 	return m.client.selectHolders(ownerNames, ownerNames)
 }
 
-func (m *Member) createBlobOn(ctx context.Context, holderNames []string, firstFrame uint64, timeout time.Duration) (*blobWriter, error) {
+func (m *Member) createBlobOn(ctx context.Context, holderNames []string, firstFrame uint64, timeout time.Duration, isArchive bool) (*blobWriter, error) {
 	if len(holderNames) == 0 {
 		return nil, ErrNoQuorum
 	}
-	request := callRequest{Key: NewKey(m.binding), Blob: Blob{ID: rand.Uint64() | 1, FirstFrame: firstFrame}}
+	request := callRequest{Key: NewKey(m.binding), Blob: Blob{ID: rand.Uint64() | 1, FirstFrame: firstFrame}, IsArchive: isArchive}
 	return m.client.openBlobWriter(ctx, holderNames, timeout, request)
 }
 

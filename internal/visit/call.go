@@ -43,6 +43,8 @@ type callRequest struct {
 	Frames    frameRange `json:"frames,omitzero"`
 	Dismissal dismissal  `json:"dismissal,omitzero"`
 	RoundID   uint64     `json:"round_id,omitempty"`
+	// IsArchive is set by the author of an archive, to which the bounds of storage apply exactly.
+	IsArchive bool `json:"archive,omitempty"`
 	// Epoch is the caller's. It is set for operationWatch and operationRepair.
 	Epoch Epoch `json:"epoch,omitzero"`
 }

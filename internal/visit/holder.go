@@ -152,7 +152,9 @@ func (d *Directory) receiveBlob(caller *call, request callRequest) error {
 			}
 		case !reply.IsFull:
 			end := reply.Size + int64(len(chunk))
-			updateCopy(func(e *entry) { reply.IsFull = end > stored.size && !d.usage.canGrow(e, stored.size, end-stored.size) })
+			updateCopy(func(e *entry) {
+				reply.IsFull = end > stored.size && !d.usage.canGrow(e, stored.size, end-stored.size) || request.IsArchive && end > d.usage.getArchiveLimit(e)
+			})
 			if reply.IsFull {
 				continue
 			}

@@ -72,6 +72,6 @@ func (m *Member) createSegment(firstFrame uint64, timeout time.Duration) (err er
 	q.holderNames = holderNames
 	q.segmentContext, q.cancelSegment = context.WithCancelCause(m.ctx)
 	m.mutex.Unlock()
-	q.segment, err = m.createBlobOn(q.segmentContext, holderNames, firstFrame, timeout)
+	q.segment, err = m.createBlobOn(q.segmentContext, holderNames, firstFrame, timeout, false)
 	return err
 }

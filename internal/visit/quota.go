@@ -11,7 +11,7 @@ import (
 const (
 	// fileOverhead is what a blob counts for beyond its size.
 	fileOverhead = 4 << 10
-	// smallLogSize is the size up to which a log may use the part of an owner's space that others may not.
+	// smallLogSize is the size up to which a log or an archive may use the part of an owner's space that others may not.
 	smallLogSize = 1 << 20
 )
 
@@ -85,10 +85,18 @@ func (u *usage) getNodeLimit() int64 { return min(u.limits.NodeMiB<<20, u.capaci
 
 // getRemainingBytes returns the size of the further deltas that e's emulator may confirm.
 func (u *usage) getRemainingBytes(e *entry) int64 {
-	logSize, nodeLimit := e.record.Log.getSize(), u.getNodeLimit()
-	nodeBytes := max(nodeLimit/4*3-u.totalBytes, min(smallLogSize-logSize, nodeLimit/8*7-u.totalBytes))
-	sourceBytes := u.limits.SourceMiB<<20 - u.sourceBytes[fairshare.GetSourceKey(e.key.Source)]
-	return max(min(u.limits.VisitMiB<<20-logSize, sourceBytes, nodeBytes), 0)
+	return u.getFreeBytes(e, e.record.Log.getSize(), 0)
+}
+
+// getArchiveLimit returns the size up to which an archive may replace all that the owner stores for e.
+func (u *usage) getArchiveLimit(e *entry) int64 { return u.getFreeBytes(e, 0, e.storedBytes) }
+
+// getFreeBytes returns by how much e may grow from size, if freedBytes of its stored bytes do not count.
+func (u *usage) getFreeBytes(e *entry, size, freedBytes int64) int64 {
+	nodeLimit, totalBytes := u.getNodeLimit(), u.totalBytes-freedBytes
+	nodeBytes := max(nodeLimit/4*3-totalBytes, min(smallLogSize-size, nodeLimit/8*7-totalBytes))
+	sourceBytes := u.limits.SourceMiB<<20 - u.sourceBytes[fairshare.GetSourceKey(e.key.Source)] + freedBytes
+	return max(min(u.limits.VisitMiB<<20-size, sourceBytes, nodeBytes), 0)
 }
 
 // canGrow reports whether a blob of e may grow from size by addedBytes.
