@@ -27,6 +27,9 @@ const (
 // The repeated request keeps its position, which Binding.StartTime determines.
 var ErrRestoreQueued = errors.New("the restore is queued or in progress")
 
+// ErrResumptionFailed is the reason for a refusal if the host cannot bring a suspended slot back. Such a slot has no session or program.
+var ErrResumptionFailed = errors.New("cannot restore the suspended slot")
+
 // ErrSlotInUse is the reason for the refusal of a snapshot of a slot whose sessions are not idle.
 var ErrSlotInUse = errors.New("the slot is in use")
 

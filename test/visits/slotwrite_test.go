@@ -1,7 +1,10 @@
 package visits
 
 import (
+	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -97,4 +100,22 @@ func TestKnownIssueOfABusyVisitThatEndsWithItsHost(t *testing.T) {
 	used.restart()
 	_, _ = io.Copy(io.Discard, busy.output)
 	v.expectOnce("cat /tmp/f", closedLogin)
+}
+
+func TestArchiveReplacesASuspendedSlotThatCannotBeRestored(t *testing.T) {
+	t.Parallel()
+	c, used, _ := startOnOneHost(t, lab.Options{CheapCounts: map[string]int{"ssh": 1}})
+	v := c.newVisitor(t, "ssh")
+	v.expectOnce("echo kept > /tmp/f; "+trigger, triggerReply)
+	c.waitForArchives(t, used.agent)
+	v.terminateNode(used.host)
+	testenv.RequireNoError(t, c.Restart(used.host))
+	testenv.WaitUntil(t, "the host serves", func() bool { return v.withSource(1).runOnce(trigger) == triggerReply })
+	paths, err := filepath.Glob(filepath.Join(used.listDirectories()[0], "*.slot"))
+	if err != nil || len(paths) != 1 {
+		t.Fatalf("the suspended slots are %v with the error %v, expected one", paths, err)
+	}
+	// Its open fails as on a failing disk, which shows no damage.
+	testenv.RequireNoError(t, errors.Join(os.Remove(paths[0]), os.Symlink(paths[0], paths[0])))
+	v.expectOnce("cat /tmp/f", "kept")
 }

@@ -64,7 +64,7 @@ func (s *suspendableSlot) waitForResumption(ctx context.Context) error {
 		return context.Cause(ctx)
 	}
 	if s.resumption.CompareAndSwap(pending, nil); pending.err != nil {
-		return fmt.Errorf("restore the slot: %w", pending.err)
+		return fmt.Errorf("%w: %w", link.ErrResumptionFailed, pending.err)
 	}
 	return nil
 }
@@ -75,10 +75,11 @@ func (s *suspendableSlot) useResident() (resident decoy.Slot, err error) {
 	defer s.mutex.Unlock()
 	switch {
 	case s.resident != nil:
-		if err = s.discardArchiveLocked(); err == nil {
-			s.useCount.Add(1)
-			resident = s.resident
+		if err := s.discardArchiveLocked(); err != nil {
+			return nil, fmt.Errorf("%w: %w", link.ErrResumptionFailed, err)
 		}
+		s.useCount.Add(1)
+		resident = s.resident
 	case s.archivePath == "":
 		err = net.ErrClosed
 	}

@@ -51,7 +51,8 @@ func (c *connection) openInSlot(state visit.State, request pool.Request, legNumb
 		if err == nil {
 			member.RaiseSlotGeneration(state.Slot, lease.GetSlotGeneration())
 		}
-		isDestroyed := errors.Is(err, visit.ErrSlotGone)
+		// Any other refusal comes from a running slot, whose copy would give it too.
+		isDestroyed := errors.Is(err, visit.ErrSlotGone) || link.IsRefusal(err, link.ErrResumptionFailed) && slotarchive.CanRestore(member.GetStatus())
 		if !isDestroyed && !errors.Is(err, pool.ErrSlotUnreachable) {
 			return lease, err
 		}
