@@ -202,7 +202,8 @@ type Binding struct {
 	Kernel *Kernel `json:"kernel,omitempty"`
 	// HostKeys is set only for a whole machine.
 	HostKeys *HostKeys `json:"host_keys,omitempty"`
-	// Passwords is set only for a full machine whose programs can connect to its databases.
+	// Passwords has those of the databases only for a full machine whose programs can connect to them.
+	// For the shell of a user other than root, it has those of root and of the login.
 	Passwords Passwords `json:"passwords,omitempty"`
 }
 

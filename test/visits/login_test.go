@@ -18,7 +18,7 @@ const sshRefusal = "Permission denied"
 
 var sshLoginChecks = map[string]func(visitor){
 	"earlier login": checkEarlierLoginRemains, "settings": checkLoginSurvivesNewSettings, "key": checkAddedKey, "password": checkChangedPassword,
-	"rules of sshd": checkRulesOfServer, "two methods": checkListOfMethods,
+	"rules of sshd": checkRulesOfServer, "two methods": checkListOfMethods, "passwd and su": checkProgramsAcceptPersonaPasswords,
 }
 
 func TestVisitLogsInWithItsOwnCredentials(t *testing.T) {
@@ -220,4 +220,24 @@ func TestPersonaAcceptsAnyPassword(t *testing.T) {
 			t.Errorf("simultaneous guesses have the results %v, expected one login", resultCounts)
 		}
 	}
+}
+
+func checkProgramsAcceptPersonaPasswords(v visitor) {
+	testenv.RequireRoot(v.t) // for a second user id
+	admin := v.withLogin("admin", v.Password)
+	admin.expectOnce("for password in wrong "+v.Password+"; do echo $password | su -c 'id -un' 2> /dev/null; done", "root")
+	// The hashes are not the visit's own, so the persona's accounts still apply.
+	v.applyChange(v.t, func(f deploymentFiles) {
+		f.persona.Accounts = append(f.persona.Accounts, persona.Account{Protocol: "ssh", User: "root", Password: "second"}, persona.Account{Protocol: "ssh", User: "admin", Password: "second"})
+	})
+	admin.withLogin("admin", "second").expectOnce("id -un", "admin")
+	v.withLogin("root", "second").expectOnce("grep -cE '^(root|admin):.y.j9T' /etc/shadow", "2")
+	const changed = "Xk4-changed-9Qz"
+	changePassword := "printf '%s\\n' " + v.Password + " " + changed + " " + changed + " | passwd"
+	expectContains(v.t, admin.runOnce(changePassword), "password updated successfully")
+	expectContains(v.t, admin.runOnce("true"), sshRefusal)
+	admin.withLogin("admin", changed).expectOnce("echo "+v.Password+" | su -c 'id -un' 2> /dev/null", "root")
+
+	admin = admin.withSource(1)
+	expectContains(v.t, runCommand(admin.newClientCommand(), "cat > /tmp/other <<'END'\n#!/bin/sh\n"+changePassword+"\nEND\nsh /tmp/other\n"), "password updated successfully")
 }

@@ -58,7 +58,7 @@ func (s *slotService) readAccount(openContext context.Context, binding protocol.
 		}
 		return protocol.StoredAccount{Verdict: verdict}, err
 	}
-	output, err := s.runLoginScript(ctx, server, server.accountScript, "LOGIN_USER="+query.User, "INITIAL_HASH="+layout.DerivePasswordHash(s.binding),
+	output, err := s.runLoginScript(ctx, server, server.accountScript, "LOGIN_USER="+query.User, "INITIAL_HASH="+layout.DerivePasswordHash(s.binding, query.User),
 		"SOURCE="+binding.Source.Addr().Unmap().String(), "PASSWORD_HEX="+hex.EncodeToString(query.Password), fmt.Sprint("NEEDS_KEYS=", query.NeedsKeys),
 		fmt.Sprint("HAS_EXISTED=", query.User == server.defaultLogin || s.hasLoggedIn(query.User)))
 	if err != nil && openContext.Err() == nil && s.Probe(openContext) == nil {

@@ -43,6 +43,9 @@ func (s *slotService) openSession(ctx context.Context, binding protocol.Binding)
 		if len(s.binding.Listeners) > 0 {
 			conn = preparingConn{Conn: conn, slot: s.sandboxSlot, user: binding.Login.User}
 		}
+		if len(binding.Passwords[shell.Protocol]) > 0 && sandbox.HasIDRanges() {
+			conn = &passwordConn{Conn: conn, slot: s.sandboxSlot, passwords: binding.Passwords[shell.Protocol]}
+		}
 		conn = s.sandbox.AddState(conn, binding, s.addLoginUser)
 	}
 	if s.recording.destination != nil {

@@ -52,6 +52,8 @@ type connection struct {
 	// arrivalTime is when this proxy accepted or adopted the connection.
 	arrivalTime time.Time
 	isProbing   atomic.Bool
+	// acceptedPassword is the credential of the login, unless that was a key.
+	acceptedPassword atomic.Pointer[string]
 	// isDormant is set while the relay has no decoy, and has not entered its visit.
 	isDormant atomic.Bool
 	// hasMoved is set if another proxy owns the session and its log.
@@ -198,6 +200,7 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 		return "handshake: " + err.Error()
 	}
 	c.binding.Login = login
+	c.bindShellPasswords()
 	failpoint.Reach("after-login", c.server.node.Name)
 	if err := c.enterVisit(); err != nil {
 		attacker.Close()
@@ -271,6 +274,9 @@ func (c *connection) Record(details event.Event) {
 		}
 		if login, isLogin := details.(event.Login); isLogin && login.Success && c.socket.committer.Load() == nil {
 			c.socket.isLoginAccepted.Store(true)
+			if login.Method != "publickey" && login.Credential != "" {
+				c.acceptedPassword.Store(&login.Credential)
+			}
 		}
 	}
 }

@@ -1,6 +1,29 @@
 package proxy
 
-import "decoysplice/internal/protocol"
+import (
+	"maps"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
+)
+
+// bindShellPasswords follows the login. A user other than root can give its password to passwd, and root's to su.
+func (c *connection) bindShellPasswords() {
+	user := c.binding.Login.User
+	if c.binding.Protocol != shell.Protocol || user == "root" {
+		return
+	}
+	passwords := map[string]string{}
+	for _, name := range []string{"root", user} {
+		if listed := c.Persona().ListPasswords(shell.Protocol, name); len(listed) > 0 {
+			passwords[name] = listed[0]
+		}
+	}
+	if accepted := c.acceptedPassword.Load(); accepted != nil {
+		passwords[user] = *accepted
+	}
+	c.binding.Passwords = protocol.Passwords{shell.Protocol: passwords}
+}
 
 // listDatabasePasswords supplies protocol.Binding.Passwords.
 func (c *connection) listDatabasePasswords() protocol.Passwords {
@@ -12,5 +35,6 @@ func (c *connection) listDatabasePasswords() protocol.Passwords {
 			users[account.User] = account.Password
 		}
 	}
+	maps.Copy(passwords, c.binding.Passwords)
 	return passwords
 }

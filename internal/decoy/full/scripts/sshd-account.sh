@@ -13,7 +13,7 @@ if $NEEDS_KEYS; then
 else
 	while IFS=: read -r name hash _; do
 		if [[ $name == "$LOGIN_USER" ]]; then
-			[[ $hash != "$INITIAL_HASH" && ($hash != '*' || $name == root) ]] || exit 0
+			[[ $hash != "${INITIAL_HASH%\$*}"\$* && ($hash != '*' || $name == root) ]] || exit 0
 			printf '%s\n' "${hash:-!}"
 			exec perl -e 'print "valid" if $ARGV[0] && crypt(pack("H*", $ENV{PASSWORD_HEX}), $ARGV[0]) eq $ARGV[0]' -- "$hash"
 		fi

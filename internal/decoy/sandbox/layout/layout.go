@@ -141,11 +141,15 @@ func (l *Layout) ListSkeleton() []control.File {
 	return slices.Concat(files, listDiskFiles(), ListHardwareFiles(hardware.Default))
 }
 
-// DerivePasswordHash returns root's initial entry in /etc/shadow. It has the form of a
-// yescrypt hash, but the persona decides which passwords work.
-func DerivePasswordHash(binding protocol.Binding) string {
+// DerivePasswordHash has the form of a yescrypt hash, and is root's initial entry in /etc/shadow.
+// While the entry of user has its salt, the persona decides which passwords work.
+func DerivePasswordHash(binding protocol.Binding, user string) string {
+	label := "password " + binding.Hostname
+	if user != "root" {
+		label += " " + user
+	}
 	encoding := base64.NewEncoding("./0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz")
-	digest := sha512.Sum512([]byte("password " + binding.Hostname))
+	digest := sha512.Sum512([]byte(label))
 	text := encoding.EncodeToString(digest[:])
 	return fmt.Sprintf("$y$j9T$%s/$%s%d", text[:21], text[21:63], digest[63]%10)
 }
@@ -161,7 +165,7 @@ func (l *Layout) ListIdentityFiles(binding protocol.Binding) []control.File {
 		newFile("/etc/machine-id", 0o444, installDelay, host.GetMachineID()+"\n"),
 		newFile("/etc/passwd", 0o644, installDelay, l.passwd),
 		newFile("/etc/group", 0o644, installDelay, l.group),
-		{Path: "/etc/shadow", Mode: unix.S_IFREG | 0o640, GID: shadowGID, Delay: installDelay, Content: strings.Replace(l.shadow, "root:*:", "root:"+DerivePasswordHash(binding)+":", 1)},
+		{Path: "/etc/shadow", Mode: unix.S_IFREG | 0o640, GID: shadowGID, Delay: installDelay, Content: strings.Replace(l.shadow, "root:*:", "root:"+DerivePasswordHash(binding, "root")+":", 1)},
 		{Path: "/etc/gshadow", Mode: unix.S_IFREG | 0o640, GID: shadowGID, Delay: installDelay, Content: l.groupShadow},
 		newFile("/root/.bashrc", 0o644, installDelay, l.bashrc),
 		newFile("/root/.profile", 0o644, installDelay, l.profile),
