@@ -21,5 +21,7 @@ The ingress program now gives them the packet type multicast, which TCP discards
 That needs `drop_unicast_in_l2_multicast = 0`, the kernel's default,
 which the tunnel maintains. Rejected, by reasoning: a watermark for SACK blocks on the egress cannot describe an unlogged segment between two logged ones, and a mark with a blackhole route adds a second removable part.
 
+The moved chain at first kept its name. A proxy then could not start over the table of the other release, since the kernel changes no chain's hook.
+
 **Test.** `TestGate` and `TestPacketSplice` check every SACK block against the log. Without the fix, eight of their cases failed.
 `TestGate/*/lost_segment_without_the_table` deletes the table under a paused proxy.

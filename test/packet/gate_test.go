@@ -53,6 +53,7 @@ func TestGate(t *testing.T) {
 			t.Run("reused tuple", func(t *testing.T) { checkReusedTuple(t, running) })
 			t.Run("backpressure", func(t *testing.T) { checkBackpressure(t, running) })
 			t.Run("killed proxy", func(t *testing.T) { checkKilledProxy(t, running) })
+			t.Run("table of an earlier release", func(t *testing.T) { checkEarlierTable(t, running) })
 		})
 	}
 }
@@ -191,4 +192,19 @@ func checkKilledProxy(t *testing.T, running *labtest.Lab) {
 		greeting, _ := io.ReadAll(io.LimitReader(conn, 3))
 		return slices.Equal(greeting, []byte("220"))
 	})
+}
+
+// checkEarlierTable starts the proxy over the chains that an earlier release leaves. The kernel changes no chain's hook.
+func checkEarlierTable(t *testing.T, running *labtest.Lab) {
+	testenv.RequireNoError(t, running.Kill(proxyName))
+	const script = `delete table inet decoysplice_gate
+		table inet decoysplice_gate {
+			chain postrouting { type filter hook postrouting priority filter; }
+			chain input { type filter hook input priority mangle; }
+		}`
+	if output, err := running.Command(proxyName, "nft", script).CombinedOutput(); err != nil {
+		t.Fatalf("install the table: %v\n%s", err, output)
+	}
+	testenv.RequireNoError(t, running.Restart(proxyName))
+	running.RunCLI(t, "health", proxyName, "--wait", "1m")
 }

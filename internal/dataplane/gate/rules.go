@@ -47,7 +47,7 @@ func (g *Gate) installRules(outputVerdict nftrule.Clause) error {
 		addOutputRules(g.table, g.device, outputVerdict)
 		// The chain follows the reassembly of fragments and the tunnel's rules, and only its hook allows restoreType.
 		// A packet splice that begins while a segment is queued must still divert it, so its chain comes later.
-		input := g.table.AddChain(nftables.Chain{Name: "input", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPrioritySecurity})
+		input := g.table.AddChain(nftables.Chain{Name: "prerouting", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPrioritySecurity})
 		restoreType := nftrule.SetMeta(expr.MetaKeyPKTTYPE, unix.PACKET_HOST) // See buildIngressProgram.
 		input.AddRule(nftrule.MatchMeta(expr.MetaKeyPRIORITY, orderedPriority), restoreType, nftrule.Accept)
 		matchACK := nftrule.MatchAnyBit(nftrule.LoadPayload(expr.PayloadBaseTransportHeader, tcpFlags, 1), []byte{byte(rawtcp.ACK)})
