@@ -19,6 +19,7 @@ so a paused proxy was given 30 s ([journal-7](bugs/journal-7.md)).
 | **One standby, and a ballot among switches and capture nodes after a fault** | Chosen. A commit costs one round trip, and two proxies suffice. |
 
 The price is that a silent standby stalls its owner's sessions for `standby_timeout`, and that they then have no standby until their copy is complete.
+[The channel under load](standby-channel.md) has since changed when a standby is given up.
 
 ## Decisions
 
@@ -114,7 +115,7 @@ If the only switch, or all capture nodes, fail together with a proxy, the decisi
 A former owner therefore cannot acknowledge, answer or run anything. Its switch also drops its packets, decoys refuse its input, and readers of the log ignore its late records.
 
 - A switch holds the segments of a proxy that has missed probes for 200 ms, and passes them to the successor.
-- A proxy that has adopted sessions, or has returned from a takeover, gets twice the timeout for 10 s. A standby that keeps falling behind is avoided for up to 6 s.
+- A proxy that has adopted sessions, or has returned from a takeover, gets twice the timeout for 10 s. Sessions leave a standby that keeps falling behind.
 - After the takeovers, the owners of visits free the lost proxy's other tokens, so that new logins need not wait for its grace period.
 - With several switches, a proxy that only one has lost keeps the sessions that the others carry, and transfers the rest.
 - While no switch's process runs, a paused proxy keeps its sessions, since no flow could move.

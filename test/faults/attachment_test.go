@@ -1,8 +1,6 @@
 package faults_test
 
 import (
-	"crypto/sha256"
-	"fmt"
 	"testing"
 
 	"decoysplice/internal/base/testenv"
@@ -10,11 +8,11 @@ import (
 	"decoysplice/internal/lab/labtest"
 )
 
-// staleAttachmentFailpoints let a slot read the inputs of a checkpoint before its commit begins, and the adapter
+// uploadFailpoints let a slot read the inputs of a checkpoint before its commit begins, and the adapter
 // reuse recycled buffers before the next one. The owner exits at the worst moment: when its standby has
 // confirmed a commit in which an attachment id has other bytes, and the slot does not have those.
-// Without such a commit, it exits near the end of an upload.
-var staleAttachmentFailpoints = []labtest.Replacement{
+// Without such a commit, it exits near the end of an upload. The last one limits the rate of each connection to a standby.
+var uploadFailpoints = []labtest.Replacement{
 	{File: "internal/node/proxy/commit.go", Old: "r.listCommittedLegsLocked(next)", New: `failpoint.Reach("after-checkpoint", r.server.node.Name)
 		r.listCommittedLegsLocked(next)
 		defer func() {
@@ -31,12 +29,16 @@ var staleAttachmentFailpoints = []labtest.Replacement{
 			e.hasStaleID = true
 		}
 		if e.ids == nil {`},
+	{File: "internal/node/proxy/standby/frame.go", Old: "c.readBuffer = slices.Grow(c.readBuffer[:0], size)[:size]", New: `for range size >> 16 {
+			failpoint.Reach("each-64-kib")
+		}
+		c.readBuffer = slices.Grow(c.readBuffer[:0], size)[:size]`},
 }
 
 func TestTakeoverWritesNoStaleBytesIntoAnUpload(t *testing.T) {
 	t.Parallel()
 	const uploaderCount, uploadSize = 3, 16 << 20
-	failpoints := labtest.BuildWithFailpoints(t, staleAttachmentFailpoints...)
+	failpoints := labtest.BuildWithFailpoints(t, uploadFailpoints...)
 	c := startCluster(t, "ssh", lab.Options{Binary: failpoints.Binary, Sessions: synchronousStandby})
 	c.RunCLI(t, "drain", "proxy-2", "--wait")
 	uploaders := make([]*uploader, uploaderCount)
@@ -52,10 +54,5 @@ func TestTakeoverWritesNoStaleBytesIntoAnUpload(t *testing.T) {
 	failpoints.SetText("exit", "stale")
 	runConcurrently(t, uploaderCount, func(index int) error { return uploaders[index].appendRandomBytes(uploadSize) })
 	c.waitForExit("proxy-1")
-	for index, u := range uploaders {
-		expected := fmt.Sprintf("%x  %s", sha256.Sum256(u.content), u.file.Name())
-		if output, err := runCommand(u.shell, "sha256sum "+u.file.Name()); output != expected {
-			t.Errorf("uploader %d: sha256sum printed %q with the error %v, expected %q", index, output, err, expected)
-		}
-	}
+	requireUploads(t, uploaders)
 }

@@ -84,6 +84,11 @@ func TestConcurrentUploadsSurviveHandoffAndFailover(t *testing.T) {
 	uploadAroundFailover()
 
 	c.requireCommits(conns[0], event.CauseFailover, event.CauseHandoff, event.CauseFailover)
+	requireUploads(t, uploaders)
+}
+
+func requireUploads(t *testing.T, uploaders []*uploader) {
+	t.Helper()
 	for index, u := range uploaders {
 		expected := fmt.Sprintf("%x  %s", sha256.Sum256(u.content), u.file.Name())
 		if output, err := runCommand(u.shell, "sha256sum "+u.file.Name()); output != expected {

@@ -5,17 +5,12 @@ import (
 	"time"
 )
 
-const (
-	// lateShareDecay averages over 10 s.
-	lateShareDecay = 1 - float64(TickInterval)/float64(10*time.Second)
-	// tolerableLateShare is the lateShare at which a standby gets a quarter of the sessions of a prompt one.
-	tolerableLateShare = 0.02
-)
-
-// ChannelEffects is the owner's connection to a standby.
+// ChannelEffects is the owner's two connections to a standby.
 type ChannelEffects interface {
 	// Wake must lead to a call of Channel.TakeBatch.
 	Wake()
+	// WakeChunks must lead to calls of Channel.TakeChunk, until that returns nothing.
+	WakeChunks()
 	// Close is the last call.
 	Close()
 }
@@ -38,10 +33,10 @@ type Channel struct {
 	sender  *Sender
 	effects ChannelEffects
 	termState
+	payloadStream
+	delayEstimate
 	// isAvailable is the standby's word that it accepts transfers.
 	isAvailable bool
-	// lateShare is the recent share of ticks at which a batch had waited for over a whole tick.
-	lateShare float64
 
 	// buffer has the batch after sentBatch, unless it is empty.
 	buffer                []byte
@@ -55,21 +50,25 @@ type Channel struct {
 	sessions         sessionSet
 	lastReplicaIndex uint64
 	transfers        map[uint64]*transfer
-	copyQueue        []*Session
+	copyQueue        []*remoteReplica
 	readCount        int
+	// incomingCount counts the sessions that are moving here, and switchCount those of them with isSwitching.
+	incomingCount, switchCount int
+	// hasMoves is set if any of sessions may be moving.
+	hasMoves bool
 }
 
-// AddChannel starts the replication to a standby.
-func (s *Sender) AddChannel(effects ChannelEffects) *Channel {
+// AddChannel starts the replication to a standby, which has a PayloadStore with streamID.
+func (s *Sender) AddChannel(effects ChannelEffects, streamID uint64) *Channel {
 	c := &Channel{sender: s, effects: effects, transfers: map[uint64]*transfer{}}
 	s.channels = append(s.channels, c)
-	c.startBatch()
+	c.appendRecord(recordPayloadStream, streamID)
 	return c
 }
 
 func (c *Channel) startBatch() {
 	if len(c.buffer) == 0 {
-		c.buffer = appendNumbers(c.buffer, uint64(c.sender.getTakeoverTimeout()/TickInterval))
+		c.buffer = appendNumbers(c.buffer, uint64((c.sender.getTakeoverTimeout()+c.getAllowance())/TickInterval))
 		c.batches, c.lastBatchTime = append(c.batches, batchEntry{startTime: c.sender.now}), c.sender.now
 		if c.connection != connectionClosed {
 			c.effects.Wake()
@@ -82,6 +81,11 @@ func (c *Channel) appendRecord(fields ...uint64) {
 	c.buffer = appendNumbers(c.buffer, fields...)
 }
 
+func (c *Channel) appendRecords(records []byte) {
+	c.startBatch()
+	c.buffer = append(c.buffer, records...)
+}
+
 func (c *Channel) appendUnconfirmed(entry unconfirmedEntry) {
 	c.startBatch()
 	entry.batch = c.sentBatch + 1
@@ -89,26 +93,6 @@ func (c *Channel) appendUnconfirmed(entry unconfirmedEntry) {
 }
 
 func (c *Channel) getBacklogSize() int { return c.sentSize + len(c.buffer) }
-
-// getLag returns the age of the oldest batch that is not acknowledged.
-func (c *Channel) getLag() time.Duration {
-	if len(c.batches) == 0 {
-		return 0
-	}
-	return c.sender.now - c.batches[0].startTime
-}
-
-func (c *Channel) updateLateShare() {
-	if c.lateShare *= lateShareDecay; c.getLag() > TickInterval {
-		c.lateShare += 1 - lateShareDecay
-	}
-}
-
-// getCost orders the standbys of one rank for a new session. Each of its replies will wait for that one alone.
-func (c *Channel) getCost() float64 {
-	slowness := c.lateShare + tolerableLateShare
-	return float64(len(c.sessions)+1) * slowness * slowness
-}
 
 // GetBatchSize returns the size of the next batch so far.
 func (c *Channel) GetBatchSize() int { return len(c.buffer) }
@@ -139,7 +123,9 @@ func (c *Channel) HandleAck(ack []byte) error {
 	if c.connection == connectionClosed {
 		return nil
 	}
-	c.isAvailable = isAvailable
+	if c.isAvailable = isAvailable; batch > c.ackedBatch {
+		c.observeAck(batch)
+	}
 	for _, entry := range c.batches[:batch-c.ackedBatch] {
 		c.sentSize -= entry.size
 	}

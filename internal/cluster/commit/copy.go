@@ -5,36 +5,44 @@ package commit
 const (
 	// copyBacklogLimit keeps copies from delaying the commits of other sessions.
 	copyBacklogLimit = 512 << 10
-	// copyReadLimit bounds a channel's concurrent LogRequests.
-	copyReadLimit = 4
+	// copyReadLimit bounds a channel's LogRequests, including those whose results are queued.
+	copyReadLimit = 8
 )
 
-func (s *Session) needsCopy() bool {
-	return s.channel != nil && s.phase == sessionOpen && !s.isCurrent && len(s.state) > 0
+func (r *remoteReplica) needsCopy() bool {
+	s := r.session
+	if r.channel == nil || s.phase != sessionOpen || s.isSwitching {
+		return false
+	}
+	return r == s.next || !r.isCurrent && len(s.state) > 0
 }
 
-func (s *Session) requestCopy() {
-	if s.needsCopy() && !s.isCopying {
-		s.isCopying = true
-		s.channel.copyQueue = append(s.channel.copyQueue, s)
-		s.channel.effects.Wake()
+func (r *remoteReplica) needsLog() bool {
+	return r.needsCopy() && len(r.session.state) > 0 && r.logEnd < r.session.logEnd
+}
+
+func (r *remoteReplica) requestCopy() {
+	if c := r.channel; r.needsCopy() && !r.isCopying && c.connection != connectionClosed {
+		r.isCopying, c.copyQueue = true, append(c.copyQueue, r)
+		c.effects.Wake()
 	}
+}
+
+func (c *Channel) canCopy() bool {
+	return c.state != channelAsynchronous && c.connection != connectionClosed
 }
 
 // continueCopies serves the queue in rotation, so that short logs finish first.
 func (c *Channel) continueCopies() {
-	for len(c.copyQueue) > 0 && c.readCount < copyReadLimit && c.getBacklogSize() < copyBacklogLimit {
-		session := c.copyQueue[0]
+	for len(c.copyQueue) > 0 && c.canCopy() && c.readCount < copyReadLimit && c.switchCount < switchLimit && c.getBacklogSize() < copyBacklogLimit {
+		r := c.copyQueue[0]
 		c.copyQueue[0], c.copyQueue = nil, c.copyQueue[1:]
-		switch {
-		case session.channel != c || !session.isCopying:
-		case session.needsCopy() && session.sentLogEnd < session.logEnd:
+		if r.needsLog() {
 			c.readCount++
-			session.startReplica()
-			session.effects.ReadLog(LogRequest{Start: session.sentLogEnd, End: session.logEnd, channel: c, replicaIndex: session.replicaIndex})
-		default:
-			session.isCopying = false
-			session.finishCopy()
+			r.session.effects.ReadLog(LogRequest{Start: r.logEnd, End: r.session.logEnd, replica: r, channel: c, logGeneration: r.session.logGeneration})
+		} else {
+			r.isCopying = false
+			r.finishCopy()
 		}
 	}
 }
@@ -42,23 +50,34 @@ func (c *Channel) continueCopies() {
 // HandleLog takes the log in [request.Start, end). After a failure, end is request.Start, and
 // the session's next commit repeats the request.
 func (s *Session) HandleLog(request LogRequest, data []byte, end int64) {
-	request.channel.readCount--
-	if s.channel == request.channel {
-		s.isCopying = false
-		if s.replicaIndex == request.replicaIndex && s.sentLogEnd == request.Start && s.needsCopy() {
-			s.sendLog(data, end)
-			s.finishCopy()
+	r, c := request.replica, request.channel
+	c.readCount--
+	r.isCopying = false
+	if start := r.replicaPosition; r.needsLog() && c.canCopy() && request.logGeneration == s.logGeneration && r.logEnd == request.Start {
+		r.appendLog(data, end)
+		if queued := r.submitRecords(start); queued != nil {
+			queued.isCopy = true
+			c.readCount++
 		}
-		if end > request.Start {
-			s.requestCopy()
-		}
+		r.finishCopy()
 	}
-	request.channel.continueCopies()
+	if end > request.Start {
+		r.requestCopy()
+	}
+	c.continueCopies()
 }
 
-func (s *Session) finishCopy() {
-	if s.needsCopy() && s.sentLogEnd == s.logEnd {
-		s.sendState(s.state, s.attachments)
+// finishCopy does nothing unless the replica has the log.
+func (r *remoteReplica) finishCopy() {
+	switch s, start := r.session, r.replicaPosition; {
+	case !r.needsCopy() || r.needsLog():
+	case !r.channel.canCopy():
+		r.requestCopy()
+	case r == s.replica:
+		r.appendState(s.state, s.attachments)
+		r.submitRecords(start)
 		s.awaitStandby(true)
+	case len(r.queue) == 0 && s.replica.channel.canEndReplicas():
+		s.startSwitch()
 	}
 }

@@ -36,8 +36,10 @@ type process struct {
 	name             string
 	isDead, isPaused bool
 	backlog          []func()
-	arbiter          *Arbiter
-	proxy            *proxyModel
+	// maxReadDelay is that of each read from a pipe, as on a busy machine.
+	maxReadDelay time.Duration
+	arbiter      *Arbiter
+	proxy        *proxyModel
 }
 
 // world is a cluster with a simulated clock and network.
@@ -48,6 +50,8 @@ type world struct {
 	events     eventQueue
 	serial     int
 	maxLatency time.Duration
+	// byteTime is what each byte of a message occupies its pipe for.
+	byteTime   time.Duration
 	processes  map[string]*process
 	proxyNames []string
 	arbiters   []Candidate
@@ -167,12 +171,18 @@ type pipe struct {
 	world    *world
 	from, to *process
 	queue    []func()
+	// idleTime is when the last message has been transmitted.
+	idleTime time.Duration
 }
 
-func (p *pipe) send(deliver func()) {
-	if p.queue = append(p.queue, deliver); len(p.queue) == 1 {
-		p.world.runOn(p.to, p.world.drawLatency(), p.deliverMessages)
-	}
+func (p *pipe) send(size int, deliver func()) {
+	w := p.world
+	p.idleTime = max(p.idleTime, w.now) + time.Duration(size)*w.byteTime
+	w.schedule(p.idleTime-w.now, func() {
+		if p.queue = append(p.queue, deliver); len(p.queue) == 1 {
+			w.runOn(p.to, w.drawLatency()+time.Duration(w.random.Int64N(int64(p.to.maxReadDelay)+1)), p.deliverMessages)
+		}
+	})
 }
 
 func (p *pipe) deliverMessages() {

@@ -50,26 +50,41 @@ func (m *proxyModel) runTick() {
 func (m *proxyModel) connect(peer *process) *connectionModel {
 	c := &connectionModel{world: m.world, batches: pipe{world: m.world, from: m.process, to: peer}, acks: pipe{world: m.world, from: peer, to: m.process}}
 	c.receiver = NewReceiver(receiverModel{c})
-	c.channel = m.sender.AddChannel(c)
+	c.chunks, c.chunkAcks, c.payloads = c.batches, c.acks, NewPayloadStore()
+	c.channel = m.sender.AddChannel(c, 1)
 	m.connections, peer.proxy.connections = append(m.connections, c), append(peer.proxy.connections, c)
 	return c
 }
 
 // connectionModel implements ChannelEffects.
 type connectionModel struct {
-	world         *world
-	batches, acks pipe
-	channel       *Channel
-	receiver      *Receiver
-	isClosed      bool
+	world                            *world
+	batches, acks, chunks, chunkAcks pipe
+	payloads                         *PayloadStore
+	channel                          *Channel
+	receiver                         *Receiver
+	isClosed, losesChunks            bool
 }
 
 func (c *connectionModel) Wake() {
 	c.world.runOn(c.batches.from, c.world.drawLatency(), func() {
 		if batch := c.channel.TakeBatch(nil); len(batch) > 0 {
-			c.batches.send(func() {
+			c.batches.send(len(batch), func() {
 				c.requireNoError(c.receiver.HandleBatch(batch))
 				receiverModel{c}.Wake()
+			})
+		}
+	})
+}
+
+func (c *connectionModel) WakeChunks() {
+	c.world.runOn(c.batches.from, c.world.drawLatency(), func() {
+		for chunk := c.channel.TakeChunk(nil); len(chunk) > 0; chunk = c.channel.TakeChunk(nil) {
+			c.chunks.send(len(chunk), func() {
+				if !c.losesChunks {
+					c.requireNoError(c.payloads.HandleChunk(chunk))
+					c.chunkAcks.send(0, func() { c.requireNoError(c.channel.HandleChunkAck()) })
+				}
 			})
 		}
 	})
@@ -82,9 +97,9 @@ func (c *connectionModel) Close() {
 
 func (c *connectionModel) sendEnd(sender *process) {
 	if sender == c.batches.from {
-		c.batches.send(c.receiver.HandleDisconnect)
+		c.batches.send(0, c.receiver.HandleDisconnect)
 	} else {
-		c.acks.send(c.channel.HandleDisconnect)
+		c.acks.send(0, c.channel.HandleDisconnect)
 	}
 }
 
@@ -107,6 +122,8 @@ func (r receiverModel) NewReplica(sessionID string) ReplicaEffects {
 	return &replicaModel{receiverModel: r, session: r.world.findSession(sessionID)}
 }
 
+func (r receiverModel) FindPayloadStore(uint64) *PayloadStore { return r.payloads }
+
 func (r receiverModel) Ask(name string, request Message) {
 	r.world.askArbiter(r.acks.from, name, request, r.receiver.HandleReply)
 }
@@ -114,6 +131,6 @@ func (r receiverModel) Ask(name string, request Message) {
 func (r receiverModel) Wake() {
 	r.world.runOn(r.acks.from, r.world.drawLatency(), func() {
 		ack := r.receiver.TakeAck(nil, r.acks.from.proxy.isAvailable)
-		r.acks.send(func() { r.requireNoError(r.channel.HandleAck(ack)) })
+		r.acks.send(0, func() { r.requireNoError(r.channel.HandleAck(ack)) })
 	})
 }

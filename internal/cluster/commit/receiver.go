@@ -35,6 +35,8 @@ type ReplicaEffects interface {
 // ReceiverEffects is the standby's side of a channel.
 type ReceiverEffects interface {
 	NewReplica(sessionID string) ReplicaEffects
+	// FindPayloadStore returns nil if the connection with streamID has ended.
+	FindPayloadStore(streamID uint64) *PayloadStore
 	Ask(arbiterName string, request Message)
 	// Wake must lead to a call of Receiver.TakeAck. HandleBatch needs one without it.
 	Wake()
@@ -59,6 +61,7 @@ type Receiver struct {
 	takeoverTimeout time.Duration
 	replicas        map[uint64]*replica
 	spareState      []byte
+	payloads        *PayloadStore
 	// voters are those of the latest term, and term is its ballot while that is undecided.
 	voters []Voter
 	term   *contest
@@ -133,9 +136,26 @@ func (r *Receiver) applyRecord(input *reader) {
 			stored.offer = r.addContest(id, index)
 			stored.effects.Prepare(id, stored.buildAdoption())
 		}
+	case recordPayloadStream:
+		if r.payloads = r.effects.FindPayloadStore(index); r.payloads == nil {
+			input.fail()
+		}
+	case recordPayload:
+		if r.payloads == nil || !r.applyPayload(r.payloads.takePayload(index)) {
+			input.fail()
+		}
 	default:
 		input.fail()
 	}
+}
+
+func (r *Receiver) applyPayload(data []byte) (isValid bool) {
+	defer releasePayloadBuffer(data)
+	input := reader{data: data}
+	for input.hasData() {
+		r.applyRecord(&input)
+	}
+	return len(data) > 0 && input.err == nil
 }
 
 func (r *Receiver) applyState(stored *replica, input *reader) {

@@ -22,8 +22,10 @@ type Sender struct {
 	channels     []*Channel
 	// unassigned has the sessions without a standby.
 	unassigned sessionSet
-	// scratch holds a difference during a commit.
-	scratch []byte
+	// scratch holds a difference during a commit, and records those of a remoteReplica.
+	scratch, records []byte
+	// unprotectedCount is the result of CountUnprotected.
+	unprotectedCount int
 }
 
 // NewSender requires a random seed, which keeps its ballots apart from those of other senders.
@@ -66,7 +68,12 @@ func (s *Sender) Tick() {
 		channel.runTick()
 	}
 	for len(s.unassigned) > 0 && s.selectChannel() != nil {
-		s.unassigned[len(s.unassigned)-1].assignChannel(s.selectChannel())
+		session := s.unassigned[len(s.unassigned)-1]
+		session.setReplica(session.newReplica(s.selectChannel()))
+		session.replica.requestCopy()
+	}
+	if s.now%protectionInterval == 0 {
+		s.reviewProtection()
 	}
 }
 
@@ -94,21 +101,6 @@ func (s *Sender) selectChannel() (best *Channel) {
 		}
 	}
 	return best
-}
-
-// CountProtected returns the number of sessions whose latest commit a standby could adopt.
-func (s *Sender) CountProtected() (count int) {
-	for _, channel := range s.channels {
-		if channel.state != channelSynchronous || channel.terms[0].batch > channel.ackedBatch {
-			continue
-		}
-		for _, session := range channel.sessions {
-			if session.isAdoptable && session.confirmedNumber == session.number {
-				count++
-			}
-		}
-	}
-	return count
 }
 
 // sessionSet has a deterministic order, and removes an element in constant time.

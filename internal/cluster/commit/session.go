@@ -25,10 +25,10 @@ type Attachment struct {
 
 // LogRequest asks for a prefix of the log in [Start, End).
 type LogRequest struct {
-	Start, End int64
-	// channel and replicaIndex identify the copy for which it was made.
-	channel      *Channel
-	replicaIndex uint64
+	Start, End    int64
+	replica       *remoteReplica
+	channel       *Channel
+	logGeneration uint64
 }
 
 // SessionEffects is the owner's side of a session.
@@ -68,18 +68,19 @@ type Session struct {
 	logEnd                  int64
 	number, confirmedNumber uint64
 
-	channel  *Channel
-	setIndex int
-	// replicaIndex names the session in the channel's records. It is 0 before recordStart.
-	replicaIndex uint64
-	sentLogEnd   int64
-	// isCurrent is set if the channel's records add up to state, and that is not empty.
-	isCurrent bool
-	// isAdoptable is isCurrent as of the last confirmed record.
+	// logGeneration counts the commits that have discarded the log.
+	logGeneration uint64
+
+	// replica is never nil. next is nil except during a move.
+	replica, next *remoteReplica
+	setIndex      int
+	// isSwitching is set from the end of replica until its confirmation.
+	isSwitching bool
+	// isAdoptable is replica.isCurrent as of the last confirmed record.
 	isAdoptable bool
-	// isCopying is set while the session is in its channel's copy queue, or reads its log.
-	isCopying bool
-	// pendingCount counts its entries in the channel's unconfirmed list.
+	// unprotectedCount counts the consecutive calls of Sender.reviewProtection that have found no standby.
+	unprotectedCount int
+	// pendingCount counts its entries in the replica's queue and in the channel's unconfirmed list.
 	pendingCount int
 	transfer     *transfer
 }
@@ -87,8 +88,8 @@ type Session struct {
 // Open adds a session. One that was adopted has the epoch of its adoption.
 func (s *Sender) Open(id string, epoch uint32, effects SessionEffects) *Session {
 	session := &Session{sender: s, effects: effects, id: id, epoch: epoch}
-	s.unassigned.add(session)
-	session.assignChannel(s.selectChannel())
+	session.replica = session.newReplica(s.selectChannel())
+	session.getSet().add(session)
 	return session
 }
 
@@ -101,25 +102,25 @@ func (s *Session) Commit(commit Commit) uint64 {
 		return s.number + 1 // It is never confirmed.
 	}
 	s.number++
-	hadState := s.isCurrent
+	hadState := s.replica.isCurrent
 	if commit.LogEnd < s.logEnd {
-		s.endReplica()
+		s.logGeneration++
 	}
-	if s.logEnd = commit.LogEnd; s.channel != nil {
-		if commit.LogStart == s.sentLogEnd {
-			s.sendLog(commit.Log, commit.LogEnd)
-		}
-		if s.sentLogEnd == s.logEnd {
-			s.sendState(commit.State, commit.Attachments)
-		} else {
-			s.sendState(nil, nil)
-		}
+	if s.logEnd = commit.LogEnd; s.replica.channel != nil && !s.isSwitching {
+		s.replica.sendCommit(commit)
+	}
+	if s.next != nil {
+		s.next.sendCommit(commit)
 	}
 	s.state = append(s.state[:0], commit.State...)
 	clear(s.attachments)
 	s.attachments = append(s.attachments[:0], commit.Attachments...)
-	s.requestCopy()
-	s.awaitStandby(hadState || s.isCurrent)
+	if s.replica.requestCopy(); s.next != nil {
+		s.next.requestCopy()
+	}
+	if !s.isSwitching {
+		s.awaitStandby(hadState || s.replica.isCurrent)
+	}
 	return s.number
 }
 
@@ -137,62 +138,28 @@ func (s *Session) Close() uint64 {
 }
 
 func (s *Session) commitEnd() {
-	hadState := s.isCurrent
-	s.endReplica()
+	s.cancelMove()
 	s.state, s.attachments = nil, nil
-	s.awaitStandby(hadState)
-}
-
-func (s *Session) startReplica() {
-	if s.replicaIndex == 0 {
-		s.channel.lastReplicaIndex++
-		s.replicaIndex = s.channel.lastReplicaIndex
-		s.channel.appendRecord(recordStart, s.replicaIndex, uint64(s.epoch))
-		s.channel.buffer = appendBytes(s.channel.buffer, []byte(s.id))
-	}
-}
-
-func (s *Session) endReplica() {
-	if s.replicaIndex != 0 {
-		s.channel.appendRecord(recordEnd, s.replicaIndex)
-	}
-	s.replicaIndex, s.sentLogEnd, s.isCurrent = 0, 0, false
-}
-
-func (s *Session) sendLog(data []byte, end int64) {
-	if s.sentLogEnd = end; len(data) > 0 {
-		s.startReplica()
-		s.channel.appendRecord(recordLog, s.replicaIndex)
-		s.channel.buffer = appendBytes(s.channel.buffer, data)
-	}
-}
-
-// sendState must precede the change of s.state and s.attachments.
-func (s *Session) sendState(state []byte, attachments []Attachment) {
-	if !s.isCurrent && len(state) == 0 {
-		return
-	}
-	base, sentAttachments := s.state, s.attachments
-	if !s.isCurrent {
-		base, sentAttachments = nil, nil
-	}
-	s.startReplica()
-	s.sender.scratch = appendDifference(s.sender.scratch[:0], base, state)
-	s.channel.appendRecord(recordState, s.replicaIndex)
-	s.channel.buffer = appendBytes(s.channel.buffer, s.sender.scratch)
-	s.channel.buffer = appendAttachments(s.channel.buffer, sentAttachments, attachments)
-	s.isCurrent = len(state) > 0
+	s.awaitStandby(s.replica.end())
 }
 
 // awaitStandby confirms the latest commit, at once unless the standby could adopt an earlier state.
 func (s *Session) awaitStandby(isReplicaChanged bool) {
-	entry := unconfirmedEntry{session: s, number: s.number, isAdoptable: s.isCurrent}
-	if s.channel == nil || s.channel.state == channelAsynchronous || !isReplicaChanged && s.pendingCount == 0 {
+	r := s.replica
+	entry := unconfirmedEntry{session: s, number: s.number, isAdoptable: r.isCurrent}
+	switch {
+	case r.channel == nil || r.channel.state == channelAsynchronous || !isReplicaChanged && s.pendingCount == 0:
 		s.confirmEntry(entry)
-		return
+	case len(r.queue) == 0:
+		s.pendingCount++
+		r.channel.appendUnconfirmed(entry)
+	default:
+		last := r.queue[len(r.queue)-1]
+		if last.entry.session == nil {
+			s.pendingCount++
+		}
+		last.entry = entry
 	}
-	s.pendingCount++
-	s.channel.appendUnconfirmed(entry)
 }
 
 func (s *Session) confirmEntry(entry unconfirmedEntry) {
@@ -201,34 +168,45 @@ func (s *Session) confirmEntry(entry unconfirmedEntry) {
 		s.confirmedNumber = entry.number
 		s.effects.HandleConfirmed(entry.number)
 	}
-	if s.phase == sessionClosing && s.confirmedNumber == s.number && s.pendingCount == 0 {
+	switch {
+	case s.pendingCount > 0:
+	case s.isSwitching:
+		s.leaveStandby()
+	case s.phase == sessionClosing && s.confirmedNumber == s.number:
 		s.getSet().remove(s)
-		s.phase, s.channel = sessionEnded, nil
+		s.phase, s.replica.channel = sessionEnded, nil
 	}
 }
 
 func (s *Session) handleLoss() {
+	s.cancelMove()
+	s.replica.discardQueue()
 	s.getSet().remove(s)
 	if s.transfer != nil {
-		delete(s.channel.transfers, s.transfer.id)
+		delete(s.replica.channel.transfers, s.transfer.id)
 	}
-	s.phase, s.channel, s.transfer = sessionEnded, nil, nil
+	s.phase, s.replica.channel, s.transfer = sessionEnded, nil, nil
 	s.number++ // Close returns it, and it is never confirmed.
 	s.effects.HandleLoss()
 }
 
 func (s *Session) getSet() *sessionSet {
-	if s.channel == nil {
+	if s.replica.channel == nil {
 		return &s.sender.unassigned
 	}
-	return &s.channel.sessions
+	return &s.replica.channel.sessions
 }
 
-// assignChannel requires that the previous standby can no longer adopt the session. channel may be nil.
-func (s *Session) assignChannel(channel *Channel) {
-	s.endReplica()
+// newReplica accepts a nil channel.
+func (s *Session) newReplica(channel *Channel) *remoteReplica {
+	return &remoteReplica{session: s, channel: channel, replicaPosition: replicaPosition{logGeneration: s.logGeneration}}
+}
+
+// setReplica requires that the previous standby can no longer adopt the session.
+func (s *Session) setReplica(replica *remoteReplica) {
+	s.replica.end()
 	s.getSet().remove(s)
-	s.channel, s.isAdoptable, s.isCopying = channel, false, false
+	s.replica.channel = nil
+	s.replica, s.isAdoptable = replica, false
 	s.getSet().add(s)
-	s.requestCopy()
 }

@@ -21,6 +21,9 @@ type sessionModel struct {
 	// owners has one element for each epoch.
 	owners   []*ownerModel
 	isClosed bool
+	// maxPaddingSize bounds the bytes that follow each effect in the log and in its attachment, as in an upload.
+	// remainingUploadSize bounds their sum.
+	maxPaddingSize, remainingUploadSize int
 	// effectTime is that of the latest effect.
 	effectTime   time.Duration
 	longestStall time.Duration
@@ -68,6 +71,7 @@ type ownerModel struct {
 	isTransferring, isLost bool
 	// isIrregular allows commits without state, and without log.
 	isIrregular bool
+	isIdle      bool
 }
 
 func buildState(log []byte, hasLog bool) []byte {
@@ -75,10 +79,24 @@ func buildState(log []byte, hasLog bool) []byte {
 	return append(append(state, 0), log...)
 }
 
+var padding = make([]byte, 2<<20)
+
+// getPaddedSize reads the size of the padding from the effect.
+func getPaddedSize(effect []byte) int {
+	return effectSize + int(binary.LittleEndian.Uint32(effect))
+}
+
+func padEffects(log []byte) (padded []byte) {
+	for effect := range slices.Chunk(log, effectSize) {
+		padded = append(append(padded, effect...), padding[effectSize:getPaddedSize(effect)]...)
+	}
+	return padded
+}
+
 // listAttachments returns the last three effects.
 func listAttachments(log []byte) (attachments []Attachment) {
 	for offset := max(len(log)-3*effectSize, 0); offset < len(log); offset += effectSize {
-		attachments = append(attachments, Attachment{ID: uint64(offset), Data: log[offset : offset+effectSize]})
+		attachments = append(attachments, Attachment{ID: uint64(offset), Data: padEffects(log[offset : offset+effectSize])})
 	}
 	return attachments
 }
@@ -88,16 +106,18 @@ func (o *ownerModel) runStep() {
 	if o.isLost || o.model.isClosed {
 		return
 	}
-	if c := o.session.channel; c != nil {
+	if c := o.session.replica.channel; c != nil {
 		o.lastStandby = c.effects.(*connectionModel).acks.from
 	}
 	w.runOn(o.process, time.Duration(w.random.Int64N(int64(60*time.Millisecond))), o.runStep)
-	if o.isTransferring || o.closeNumber > 0 || o.session.number > o.session.confirmedNumber+3 {
+	if o.isIdle || o.isTransferring || o.closeNumber > 0 || o.session.number > o.session.confirmedNumber+3 {
 		return
 	}
-	o.log = binary.LittleEndian.AppendUint64(o.log, w.random.Uint64())
+	paddingSize := w.random.IntN(min(o.model.maxPaddingSize, o.model.remainingUploadSize) + 1)
+	o.model.remainingUploadSize -= paddingSize
+	o.log = binary.LittleEndian.AppendUint64(o.log, w.random.Uint64()<<32|uint64(paddingSize))
 	o.logSizes = append(o.logSizes, len(o.log))
-	commit := Commit{State: buildState(o.log, true), Attachments: listAttachments(o.log), Log: o.log[o.sentLogSize:], LogStart: int64(o.sentLogSize), LogEnd: int64(len(o.log))}
+	commit := Commit{State: buildState(o.log, true), Attachments: listAttachments(o.log), Log: padEffects(o.log[o.sentLogSize:]), LogStart: int64(o.sentLogSize), LogEnd: int64(len(o.log))}
 	switch choice := w.random.IntN(30); {
 	case !o.isIrregular:
 	case choice == 0:
@@ -150,8 +170,11 @@ func (o *ownerModel) HandleTransferFailure() { o.isTransferring = false }
 func (o *ownerModel) ReadLog(request LogRequest) {
 	w := o.model.world
 	w.runOn(o.process, w.drawLatency(), func() {
-		end := min(request.End, request.Start+int64(1+w.random.IntN(200))*effectSize)
-		o.session.HandleLog(request, o.log[request.Start:end], end)
+		end, lastEnd := request.Start, min(request.End, request.Start+int64(1+w.random.IntN(200))*effectSize)
+		for size := 0; end < lastEnd && size < 256<<10; end += effectSize {
+			size += getPaddedSize(o.log[end:])
+		}
+		o.session.HandleLog(request, padEffects(o.log[request.Start:end]), end)
 	})
 }
 
@@ -171,7 +194,9 @@ func (r *replicaModel) requireOpen() {
 
 func (r *replicaModel) AppendLog(data []byte) {
 	r.requireOpen()
-	r.log = append(r.log, data...)
+	for ; len(data) > 0; data = data[getPaddedSize(data):] {
+		r.log = append(r.log, data[:effectSize]...)
+	}
 }
 
 func (r *replicaModel) Prepare(offer uint64, _ Adoption) {
@@ -206,7 +231,7 @@ func (r *replicaModel) Adopt(adoption Adoption, finish func()) {
 	}
 	expected := listAttachments(log)
 	if len(adoption.Attachments) != len(expected) || slices.ContainsFunc(expected, func(a Attachment) bool { return !bytes.Equal(adoption.Attachments[a.ID], a.Data) }) {
-		s.failTest("the adopted attachments are %v, expected %v", adoption.Attachments, expected)
+		s.failTest("the %d adopted attachments differ from the %d of its commit", len(adoption.Attachments), len(expected))
 	}
 	s.getOwner().adoptedSize = len(log)
 	if !adoption.IsTransfer {

@@ -61,7 +61,10 @@ func (w *world) runSessionAction() {
 	switch choice := w.random.IntN(8); {
 	case p.isDead || p.isPaused:
 	case choice < 2 || len(p.proxy.owners) == 0:
-		w.openSession(p.name).getOwner().isIrregular = choice == 0
+		opened := w.openSession(p.name)
+		if opened.getOwner().isIrregular = choice == 0; w.random.IntN(12) == 0 {
+			opened.maxPaddingSize, opened.remainingUploadSize = 200<<10, 2<<20
+		}
 	case choice == 2:
 		pickElement(w, p.proxy.owners).closeSession()
 	default:
@@ -78,6 +81,7 @@ func TestRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w := newWorld(t, seed, 2+int(seed%4), int(seed/4%3), 2+int(seed/12%4))
 			w.maxLatency = pickElement(w, []time.Duration{time.Millisecond, 10 * time.Millisecond, 80 * time.Millisecond})
+			w.byteTime = pickElement(w, []time.Duration{0, 5, 50})
 			canRestartArbiters, faultPeriod := w.random.IntN(3) == 0, pickElement(w, []int{2, 5, 20})
 			for range 200 {
 				if w.runSessionAction(); w.random.IntN(faultPeriod) == 0 {
@@ -85,7 +89,7 @@ func TestRandomFaults(t *testing.T) {
 				}
 				w.runFor(time.Duration(w.random.Int64N(int64(80 * time.Millisecond))))
 			}
-			w.maxLatency = time.Millisecond
+			w.maxLatency, w.byteTime = time.Millisecond, 0
 			w.runFor(finalTimeout + 3*time.Second)
 			for _, session := range w.sessions {
 				owner := session.getOwner()
@@ -94,9 +98,37 @@ func TestRandomFaults(t *testing.T) {
 					t.Errorf("session %s on %s has stalled since %v", session.id, owner.process.name, session.effectTime)
 				}
 			}
+			w.requireNoLeak()
 		})
 	}
 	if adoptionCount < int(*seedCount) {
 		t.Errorf("the simulations have %d adoptions, expected at least one each", adoptionCount)
+	}
+}
+
+// requireNoLeak lets the sessions become idle, and then checks that nothing waits on any open channel.
+func (w *world) requireNoLeak() {
+	for _, session := range w.sessions {
+		session.getOwner().isIdle = true
+	}
+	w.runFor(300 * time.Millisecond)
+	for _, name := range w.proxyNames {
+		for _, conn := range w.processes[name].proxy.outgoing {
+			c := conn.channel
+			if c.state != channelSynchronous {
+				continue
+			}
+			if count := len(c.copyQueue) + c.readCount + c.incomingCount + c.switchCount + len(c.unconfirmed) + len(c.unsentPayloads); count > 0 {
+				w.t.Errorf("a channel of %s has %d unfinished copies, moves, commits or payloads", name, count)
+			}
+			if len(conn.payloads.payloads) > 0 {
+				w.t.Errorf("a standby of %s keeps %d payloads", name, len(conn.payloads.payloads))
+			}
+			for _, session := range c.sessions {
+				if len(session.state) > 0 && !session.isProtected() {
+					w.t.Errorf("session %s has no standby", session.id)
+				}
+			}
+		}
 	}
 }

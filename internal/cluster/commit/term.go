@@ -7,15 +7,8 @@ import (
 )
 
 const (
-	// A released standby gets its next term after a delay between these bounds, which doubles
-	// with each release, so that one that is slow or flaps seldom stalls the owner.
-	minReturnDelay, maxReturnDelay = 200 * time.Millisecond, 6400 * time.Millisecond
-	// stableDuration is the length of a term that resets that delay.
-	stableDuration = 10 * time.Second
-	// moveLag is the lag of a released standby at which its sessions get a better one, if there is any.
-	moveLag = 400 * time.Millisecond
 	// Past these limits, a released standby is disconnected.
-	disconnectLag, backlogLimit = 3 * time.Second, 64 << 20
+	disconnectSilence, backlogLimit = 3 * time.Second, 64 << 20
 	// finalTimeout is when an owner drops the sessions that a disconnected standby has won, without its statement.
 	finalTimeout = 5 * time.Second
 	// ballotTimeout is when an owner drops the sessions of a ballot whose result it cannot learn.
@@ -36,7 +29,7 @@ type connectionState uint8
 
 const (
 	connectionOpen connectionState = iota
-	// connectionRetiring closes once the standby is released.
+	// connectionRetiring closes once the standby has no session's state.
 	connectionRetiring
 	connectionClosed
 )
@@ -49,12 +42,12 @@ type term struct {
 
 type termState struct {
 	state      channelState
-	stateTime  time.Duration
 	connection connectionState
 	closeTime  time.Duration
 	// terms has each one that the standby may consider its latest, and may still win.
-	terms       []term
-	returnDelay time.Duration
+	terms []term
+	// releaseBatch is the last one before the latest release. A new term needs its acknowledgement.
+	releaseBatch uint64
 }
 
 // channelRank orders the channels for a session.
@@ -81,10 +74,7 @@ func (c *Channel) getRank() channelRank {
 func (c *Channel) IsUsable() bool { return c.getRank() == rankAvailable }
 
 // Retire moves the sessions to other standbys, and then closes the channel.
-func (c *Channel) Retire() {
-	c.connection = max(c.connection, connectionRetiring)
-	c.startRelease()
-}
+func (c *Channel) Retire() { c.connection = max(c.connection, connectionRetiring) }
 
 // HandleDisconnect reports the end of the connection.
 func (c *Channel) HandleDisconnect() {
@@ -95,28 +85,27 @@ func (c *Channel) HandleDisconnect() {
 	}
 }
 
-func (c *Channel) setState(state channelState) { c.state, c.stateTime = state, c.sender.now }
-
 func (c *Channel) runTick() {
-	s, lag := c.sender, c.getLag()
-	best := s.selectChannel()
-	isSuperseded := !c.isAvailable && best != nil && best.isAvailable
-	isTermPossible := c.connection == connectionOpen && c.ackedBatch > 0 && lag <= heartbeatInterval && len(s.voters) > 0 && !isSuperseded
+	s, silence := c.sender, c.getSilence()
+	if c.isPayloadStreamStalled() {
+		c.HandleDisconnect()
+	}
+	isTermPossible := c.connection != connectionClosed && c.ackedBatch > 0 && silence <= heartbeatInterval && len(s.voters) > 0
+	isRetired := c.connection == connectionRetiring && !slices.ContainsFunc(c.sessions, func(s *Session) bool { return s.replica.isCurrent })
 	switch {
-	case c.state == channelSynchronous && (lag >= s.timeouts.Release || isSuperseded):
+	case c.state == channelSynchronous && (silence >= c.getReleaseTimeout() || isRetired):
 		c.startRelease()
 	case c.state == channelSynchronous && isTermPossible && !slices.Equal(c.terms[len(c.terms)-1].voters, s.voters):
 		c.startTerm()
-	case c.state != channelSynchronous && isTermPossible && s.now-c.stateTime >= c.returnDelay:
+	case c.state != channelSynchronous && isTermPossible && c.connection == connectionOpen && c.ackedBatch >= c.releaseBatch:
 		c.startTerm()
 	case c.state == channelReleasing && s.now%requestInterval == 0:
 		c.readVotes()
-	case c.state == channelAsynchronous && (c.connection != connectionOpen || lag >= max(disconnectLag, s.timeouts.Release) || c.getBacklogSize() > backlogLimit):
+	case c.state == channelAsynchronous && (c.connection != connectionOpen || silence >= max(disconnectSilence, c.getReleaseTimeout()) || c.getBacklogSize() > backlogLimit):
 		c.HandleDisconnect()
 		c.unassignSessions()
-	case c.state == channelAsynchronous && best != nil && (isSuperseded || lag >= moveLag || c.returnDelay > moveLag):
-		c.unassignSessions()
 	}
+	c.reviewMoves()
 	if len(c.transfers) > 0 && s.now%requestInterval == 0 {
 		c.recallTransfers()
 	}
@@ -139,9 +128,7 @@ func (c *Channel) startTerm() {
 	for _, voter := range started.voters {
 		c.buffer = appendNumbers(appendBytes(c.buffer, []byte(voter.Name)), voter.Incarnation, encodeBoolean(voter.IsSwitch))
 	}
-	if c.state != channelSynchronous {
-		c.setState(channelSynchronous)
-	}
+	c.state = channelSynchronous
 }
 
 // pruneTerms forgets the terms whose successor the standby has acknowledged.
@@ -155,11 +142,7 @@ func (c *Channel) startRelease() {
 	if c.state != channelSynchronous {
 		return
 	}
-	if c.sender.now-c.stateTime >= stableDuration {
-		c.returnDelay = 0
-	}
-	c.returnDelay = min(max(2*c.returnDelay, minReturnDelay), maxReturnDelay)
-	c.setState(channelReleasing)
+	c.state, c.releaseBatch = channelReleasing, c.ackedBatch+uint64(len(c.batches))
 	c.readVotes()
 }
 
@@ -192,8 +175,7 @@ func (c *Channel) applyResult(decided *ballot) {
 		isLatest := c.terms[len(c.terms)-1].ballot == decided
 		c.terms = slices.DeleteFunc(c.terms, func(open term) bool { return open.ballot == decided })
 		if len(c.terms) == 0 {
-			c.setState(channelAsynchronous)
-			c.confirmEntries(math.MaxUint64)
+			c.endTerms()
 		} else if isLatest {
 			c.startRelease()
 		}
@@ -213,10 +195,22 @@ func (c *Channel) handleTakeover(batch uint64) {
 			session.handleLoss()
 		}
 	}
-	c.terms = nil
-	c.setState(channelAsynchronous)
+	c.state = channelAsynchronous
 	c.HandleDisconnect()
+	c.endTerms()
+}
+
+// endTerms requires that the standby can adopt none of the sessions. It confirms all their commits.
+func (c *Channel) endTerms() {
+	c.terms, c.state = nil, channelAsynchronous
 	c.confirmEntries(math.MaxUint64)
+	for _, session := range slices.Clone(c.sessions) {
+		if len(session.replica.queue) > 0 {
+			session.replica.withdrawState()
+			session.replica.requestCopy()
+			session.awaitStandby(true)
+		}
+	}
 }
 
 // dropUndecided drops each session that the standby may have adopted in a ballot for which isLost is true.
@@ -236,17 +230,6 @@ func (c *Channel) dropUndecided(isLost func(*ballot) bool) {
 		}
 	}
 	if isTermLost {
-		c.terms = nil
-		c.setState(channelAsynchronous)
-		c.confirmEntries(math.MaxUint64)
-	}
-}
-
-// unassignSessions requires channelAsynchronous. Sender.Tick selects their next channels.
-func (c *Channel) unassignSessions() {
-	for _, session := range slices.Clone(c.sessions) {
-		if session.transfer == nil {
-			session.assignChannel(nil)
-		}
+		c.endTerms()
 	}
 }

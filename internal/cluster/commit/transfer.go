@@ -14,20 +14,21 @@ type transfer struct {
 
 // CanTransfer reports whether an available standby has the latest state, or is being sent it.
 func (s *Session) CanTransfer() bool {
-	return s.phase == sessionOpen && s.transfer == nil && s.isCurrent && s.channel.IsUsable()
+	return s.phase == sessionOpen && s.transfer == nil && s.replica.isCurrent && s.replica.channel.IsUsable()
 }
 
 // Transfer offers the session to its standby. Unless it fails at once, HandleLoss
 // or HandleTransferFailure follows.
 func (s *Session) Transfer() error {
-	c := s.channel
-	if !s.CanTransfer() {
+	c := s.replica.channel
+	if !s.CanTransfer() || len(s.replica.queue) > 0 {
 		return ErrNoStandby
 	}
+	s.cancelMove()
 	offer := newBallot(s.sender.allocateID(), SideOwner, c.terms[len(c.terms)-1].voters)
 	s.transfer = &transfer{ballot: offer, session: s, deadline: s.sender.now + transferTimeout}
 	c.transfers[offer.id] = s.transfer
-	c.appendRecord(recordOffer, s.replicaIndex, offer.id)
+	c.appendRecord(recordOffer, s.replica.index, offer.id)
 	return nil
 }
 
@@ -51,7 +52,7 @@ func (t *transfer) applyResult() {
 }
 
 func (s *Session) cancelTransfer() {
-	delete(s.channel.transfers, s.transfer.id)
+	delete(s.replica.channel.transfers, s.transfer.id)
 	s.transfer = nil
 	s.effects.HandleTransferFailure()
 	if s.phase == sessionClosing {

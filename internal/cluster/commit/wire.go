@@ -21,7 +21,13 @@ const (
 	recordEnd
 	// recordOffer: replica index, ballot.
 	recordOffer
+	// recordPayloadStream: the id of the channel's PayloadStore.
+	recordPayloadStream
+	// recordPayload: the id of a payload, whose records take its place.
+	recordPayload
 )
+
+// A chunk is the id and size of a payload, followed by its next bytes. The size 0 cancels the payload.
 
 // An acknowledgement is the number of the last applied batch and the standby's availability,
 // followed by final votes: ballot, side, batch.

@@ -65,7 +65,7 @@ func (s *server) registerMetrics(m *monitor.Monitor) {
 		case s.pressure.LacksFullMachines():
 			return errors.New("the full machines are overloaded: most handoffs find no slot or pass their hold timeout; cheap sessions are still served")
 		}
-		return errors.Join(s.checkServices(), s.checkSteering())
+		return errors.Join(s.checkServices(), s.checkSteering(), s.checkStandbys())
 	})
 }
 

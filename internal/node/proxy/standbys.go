@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
@@ -25,7 +26,10 @@ import (
 // peerCallTimeout bounds a call to a switch or another proxy.
 const peerCallTimeout = 3 * time.Second
 
-var commitTunnel = rpc.Tunnel{Path: "/v1/commits", Roles: []pki.Role{pki.RoleProxy}}
+var (
+	commitTunnel  = rpc.Tunnel{Path: "/v1/commits", Roles: []pki.Role{pki.RoleProxy}}
+	payloadTunnel = rpc.Tunnel{Path: "/v1/commit-payloads", Roles: []pki.Role{pki.RoleProxy}}
+)
 
 // moves holds what a proxy needs to give sessions away and to take them.
 type moves struct {
@@ -53,11 +57,16 @@ func (s *server) startMoves(ctx context.Context, credentials *pki.Credentials, m
 		DialPeer: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
 			return commitTunnel.Open(ctx, s.moves.proxies, address.String())
 		},
+		DialPayloads: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
+			return payloadTunnel.Open(ctx, s.moves.proxies, address.String())
+		},
 		DialArbiter: func(ctx context.Context, name string) (net.Conn, error) { return s.dialArbiter(ctx, captureTLS, name) },
 	})
 	s.capture.SetFlushHandler(s.standbys.SendCommits)
 	s.moves.adoptions = m.NewCounterSet("sessions_adopted_total", "Sessions that came from another proxy.", "cause", string(standby.CauseDrain), string(standby.CauseTakeover))
 	m.AddGauge("sessions_checkpointed", "Sessions that a standby could continue now.", func() float64 { return float64(s.standbys.CountProtected()) })
+	m.AddGauge("sessions_without_standby", "Sessions whose state no standby has had for a second.", func() float64 { return float64(s.standbys.CountUnprotected()) })
+	payloadTunnel.Handle(mux, s.standbys.ServePayloads)
 	commitTunnel.Handle(mux, func(conn net.Conn) {
 		ownerName, _ := pki.GetPeer(conn.(*tls.Conn).ConnectionState())
 		s.standbys.ServePeer(ownerName, conn)
@@ -67,6 +76,14 @@ func (s *server) startMoves(ctx context.Context, credentials *pki.Credentials, m
 	go s.migrateSessions(ctx)
 	go s.maintainReturnPaths(ctx)
 	return stopStandbys
+}
+
+// checkStandbys reports the sessions that would end with this proxy.
+func (s *server) checkStandbys() error {
+	if count := s.standbys.CountUnprotected(); count > 0 {
+		return fmt.Errorf("%d sessions have no standby, and would end with this proxy", count)
+	}
+	return nil
 }
 
 func (s *server) dialArbiter(ctx context.Context, captureTLS *tls.Config, name string) (net.Conn, error) {

@@ -98,8 +98,10 @@ type Options struct {
 	// RouteFlow returns once the switches send the flow of claim to this proxy, or have not answered.
 	RouteFlow func(claim steer.Claim)
 	// DialPeer connects to Node.ServePeer on another proxy. ctx applies only to the call.
-	DialPeer    func(ctx context.Context, address netip.AddrPort) (net.Conn, error)
-	DialArbiter arbiter.DialFunc
+	DialPeer func(ctx context.Context, address netip.AddrPort) (net.Conn, error)
+	// DialPayloads does so for Node.ServePayloads.
+	DialPayloads func(ctx context.Context, address netip.AddrPort) (net.Conn, error)
+	DialArbiter  arbiter.DialFunc
 }
 
 // Peer is a proxy that can be a standby.

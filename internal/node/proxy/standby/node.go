@@ -2,12 +2,15 @@ package standby
 
 import (
 	"context"
+	"log/slog"
 	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"decoysplice/internal/cluster/arbiter"
 	"decoysplice/internal/cluster/commit"
@@ -24,6 +27,8 @@ type Node struct {
 	restoreTokens chan struct{}
 	// inbounds has each *inbound as a key.
 	inbounds sync.Map
+	// payloadStores maps the id of each payload connection to its *commit.PayloadStore.
+	payloadStores sync.Map
 
 	// mutex guards sender, its sessions and channels, and the fields below.
 	mutex    sync.Mutex
@@ -44,12 +49,18 @@ func NewNode(ctx context.Context, options Options) *Node {
 	n.restoreTokens = make(chan struct{}, min(max(runtime.NumCPU()-1, 2), 8))
 	n.sender = commit.NewSender(rand.Uint64(), func(name string, request commit.Message) { n.arbiters.Ask(name, request, n.handleReply) })
 	go func() {
+		warnings := rate.Sometimes{Interval: time.Minute}
 		for ticks := time.Tick(commit.TickInterval); ctx.Err() == nil; <-ticks {
 			n.SendCommits()
 			n.mutex.Lock()
 			n.sender.Tick()
 			n.maintainLinksLocked()
-			n.unlockAndNotify()
+			unprotectedCount := n.sender.CountUnprotected()
+			if n.unlockAndNotify(); unprotectedCount > 0 {
+				warnings.Do(func() {
+					slog.Warn("sessions have no standby, and would end with this proxy", "session_count", unprotectedCount)
+				})
+			}
 		}
 	}()
 	return n
@@ -73,6 +84,13 @@ func (n *Node) CountProtected() int {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return n.sender.CountProtected()
+}
+
+// CountUnprotected returns the number of sessions with a state that no standby has had for a second.
+func (n *Node) CountUnprotected() int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.sender.CountUnprotected()
 }
 
 func (n *Node) handleReply(arbiterName string, reply commit.Message) {

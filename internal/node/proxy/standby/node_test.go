@@ -113,6 +113,11 @@ func (p *testPair) startNodes(ctx context.Context, disablesTakeover bool, connec
 			go standby.ServePeer("owner", accepted)
 			return client, nil
 		},
+		DialPayloads: func(context.Context, netip.AddrPort) (net.Conn, error) {
+			client, accepted := connectPeers(ctx)
+			go standby.ServePayloads(accepted)
+			return client, nil
+		},
 	})
 	owner.Configure(Settings{
 		Peers: []Peer{{Name: "standby"}}, Arbiters: []commit.Candidate{{Name: "switch", IsSwitch: true}},
@@ -208,5 +213,18 @@ func TestQueuedCommitWaitsForASendOrATick(t *testing.T) {
 				p.t.Errorf("the commit is not confirmed after a %s", cause)
 			}
 		}
+	})
+}
+
+func TestLargeCommitReachesAStandbyInChunks(t *testing.T) {
+	runWithPair(t, false, func(p *testPair) {
+		p.commitState()
+		synctest.Wait()
+		start := len(p.log)
+		p.log = append(p.log, bytes.Repeat([]byte("upload "), 1<<20)...)
+		number := p.session.Commit(Commit{State: []byte("state"), Log: p.log[start:], LogStart: int64(start), LogEnd: int64(len(p.log))})
+		testenv.RequireNoError(p.t, errors.Join(p.session.Wait(p.t.Context(), number), p.session.Transfer()))
+		p.requireEvents("route", "start", "loss")
+		p.requireAdoption(CauseDrain)
 	})
 }

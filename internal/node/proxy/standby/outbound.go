@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/binary"
 	"log/slog"
+	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -61,21 +63,40 @@ func (n *Node) maintainLinksLocked() {
 	}
 }
 
-func (n *Node) runLink(peer Peer, link *peerLink) {
+func (n *Node) dialStandby(address netip.AddrPort) (net.Conn, *payloadConn, error) {
 	ctx, cancel := context.WithTimeout(n.ctx, dialTimeout)
-	conn, err := n.options.DialPeer(ctx, peer.Address)
-	cancel()
-	if err == nil {
-		o := &outbound{node: n, conn: frameConn{Conn: conn}, wakeups: make(chan struct{}, 1), closed: make(chan struct{})}
+	defer cancel()
+	conn, err := n.options.DialPayloads(ctx, address)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	payloads, err := openPayloadConn(conn)
+	if err != nil {
+		return nil, nil, err
+	}
+	batchConn, err := n.options.DialPeer(ctx, address)
+	if err != nil {
+		payloads.closeSocket()
+	}
+	return batchConn, payloads, err
+}
+
+func (n *Node) runLink(peer Peer, link *peerLink) {
+	if conn, payloads, err := n.dialStandby(peer.Address); err == nil {
+		o := &outbound{node: n, conn: frameConn{Conn: conn}, payloads: payloads, wakeups: make(chan struct{}, 1), closed: make(chan struct{})}
 		o.writeMutex.Lock() // writeBatches unlocks it after the hello.
 		n.mutex.Lock()
-		o.channel = n.sender.AddChannel(o)
+		o.channel = n.sender.AddChannel(o, payloads.streamID)
 		if link.channel = o.channel; n.links[peer] != link {
 			o.channel.Retire()
 		}
 		n.mutex.Unlock()
+		defer payloads.closeSocket()
 		go o.writeBatches()
-		slog.Info("the connection to a standby has ended", "standby", peer.Name, "cause", o.readAcks())
+		go o.writeChunks()
+		go o.readChunkAcks()
+		slog.Info("the connection to a standby has ended", "standby", peer.Name, "cause", o.readAcks(&o.conn, o.channel.HandleAck))
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -86,6 +107,7 @@ func (n *Node) runLink(peer Peer, link *peerLink) {
 type outbound struct {
 	node            *Node
 	conn            frameConn
+	payloads        *payloadConn
 	channel         *commit.Channel
 	wakeups, closed chan struct{}
 	// writeMutex is held from taking a batch until its write. It is taken before the node's, or without waiting.
@@ -120,9 +142,11 @@ func (o *outbound) unlockAndSend() {
 	}
 }
 
-func (o *outbound) wakeWriter() {
+func (o *outbound) wakeWriter() { signalWakeup(o.wakeups) }
+
+func signalWakeup(wakeups chan<- struct{}) {
 	select {
-	case o.wakeups <- struct{}{}:
+	case wakeups <- struct{}{}:
 	default:
 	}
 }
@@ -187,12 +211,12 @@ func (o *outbound) trySendBatch() bool {
 	return err == nil && netio.TryUncork(o.conn.Conn)
 }
 
-func (o *outbound) readAcks() error {
+func (o *outbound) readAcks(conn *frameConn, handleAck func([]byte) error) error {
 	for {
-		ack, err := o.conn.readFrame()
+		ack, err := conn.readFrame()
 		o.node.mutex.Lock()
 		if err == nil {
-			err = o.channel.HandleAck(ack)
+			err = handleAck(ack)
 		}
 		if err != nil {
 			o.channel.HandleDisconnect()
