@@ -10,6 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/replica"
+	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/pki"
@@ -91,6 +94,37 @@ func (c *clusterClient) listUnusedOwners(ctx context.Context, previous *config.D
 		}
 	}
 	return names
+}
+
+// checkRemovedCaptures refuses to remove a running capture node of previous together with one that may have the other copies.
+func (c *clusterClient) checkRemovedCaptures(ctx context.Context, previous *config.Deployment) error {
+	client := transport.NewStatusClient(ctx, c.credentials.ClientConfig(pki.RoleCapture))
+	for _, cellName := range previous.ListCells() {
+		var removed []config.Node
+		for _, capture := range previous.SelectCell(cellName).Captures {
+			if _, isKept := c.deployment.FindNode(capture.Name); !isKept {
+				removed = append(removed, capture.Node)
+			}
+		}
+		// The controllers check the removal of a whole cell.
+		if len(removed) < replica.CopyCount || len(previous.ListCells()) > 1 && len(removed) == len(previous.SelectCell(cellName).Captures) {
+			continue
+		}
+		machines, runningNames := map[string]bool{}, []string{}
+		for _, reply := range client.CollectStatuses(removed, record.BatchSet{}) {
+			hasRecords := reply.Err == nil && !reply.Drained && reply.BatchCount > 0
+			if hasRecords {
+				runningNames = append(runningNames, reply.Node.Name)
+			}
+			if hasRecords || reply.Err != nil {
+				machines[reply.Node.Machine] = true
+			}
+		}
+		if len(machines) >= replica.CopyCount && len(runningNames) > 0 {
+			return fmt.Errorf("the capture nodes %q would be removed, and may have the last copy of a record: run `capture retire` on each first, or stop them to give up their records", runningNames)
+		}
+	}
+	return nil
 }
 
 // listOutdatedSwitches names the reachable switches whose kernel has an older table.

@@ -121,6 +121,9 @@ func newConfigApplyCommand() *cobra.Command {
 		change := control.Change{Inventory: cluster.deployment.Source, Files: files, Revocations: cluster.credentials.ListRevocations()}
 		previous, parseErr := status.Settings.ParseInventory(cluster.deployment.Path)
 		if parseErr == nil {
+			if err := cluster.checkRemovedCaptures(command.Context(), previous); err != nil {
+				return err
+			}
 			change.UnusedOwners = cluster.listUnusedOwners(command.Context(), previous)
 		}
 		if err = cluster.applyChange(command, change); err == nil && parseErr == nil {

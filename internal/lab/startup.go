@@ -10,6 +10,7 @@ import (
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/flowtable"
+	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
 	"decoysplice/internal/dataplane/steer"
@@ -18,8 +19,9 @@ import (
 
 const (
 	// DefaultStartTimeout allows for a persona that is learned from an emulated guest.
-	DefaultStartTimeout = 15 * time.Minute
-	startPollInterval   = 50 * time.Millisecond
+	DefaultStartTimeout  = 15 * time.Minute
+	startPollInterval    = 50 * time.Millisecond
+	ownerRecoveryTimeout = 10 * time.Second
 )
 
 // startNodes starts the nodes that need no persona, obtains the persona, starts
@@ -48,7 +50,29 @@ func (s *supervisor) startNodes(ctx context.Context, rejoin bool) error {
 	if err := s.waitUntil(ctx, func() error { return s.checkSteering(ctx, switches) }); err != nil {
 		return err
 	}
-	return s.waitUntil(ctx, func() error { return s.checkMembership(ctx, controllers) })
+	if err := s.waitUntil(ctx, func() error { return s.checkMembership(ctx, controllers) }); err != nil {
+		return err
+	}
+	s.waitForOwners(ctx)
+	return nil
+}
+
+// waitForOwners lets the lab tolerate a fault at once. It serves also if an owner cannot recover, so that is no error.
+func (s *supervisor) waitForOwners(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, ownerRecoveryTimeout)
+	defer cancel()
+	ownerNames := s.deployment.ListVisitOwners().ListNames()
+	for _, planned := range s.plan.Nodes {
+		if node, _ := s.deployment.FindNode(planned.Name); planned.HostIndex == s.hostIndex && slices.Contains(ownerNames, planned.Name) {
+			_ = s.waitUntil(ctx, func() error {
+				metrics, err := monitor.Fetch(ctx, s.credentials, node, "/metrics")
+				if count, _ := monitor.SumGauge(metrics, "visit_owner_recovering"); count > 0 {
+					return fmt.Errorf("%s is recovering", node.Name)
+				}
+				return err
+			})
+		}
+	}
 }
 
 func (s *supervisor) startLocalNodes(isSelected func(Node) bool) error {

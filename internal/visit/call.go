@@ -31,6 +31,8 @@ const (
 	operationRepair operation = "repair"
 	// operationConfirmCopies reports that the round with RoundID has made its copies. It gets a boolean.
 	operationConfirmCopies operation = "confirm_copies"
+	// operationReturnRecords gets a boolean. If that is true, pages of repairedEntry follow. The call stays open.
+	operationReturnRecords operation = "return_records"
 	// operationDismiss gets an empty reply.
 	operationDismiss operation = "dismiss"
 )

@@ -33,6 +33,9 @@ type Client struct {
 	members     sync.Map // each *Member is a key until it is done, since it can commit after Leave
 	// unwatchedTime is when an owner has last reported that it has no repairer.
 	unwatchedTime atomic.Pointer[time.Time]
+	cache         *recordCache
+	// firstErasureIDs maps an owner's name to the first view.ErasureID that the client has seen.
+	firstErasureIDs sync.Map
 
 	// inventoryMutex orders the changes of inventories, and guards the rest.
 	inventoryMutex sync.Mutex
@@ -44,7 +47,7 @@ type Client struct {
 
 // NewClient returns a client with no owners.
 func NewClient(dial DialFunc) *Client {
-	c := &Client{IsInInventory: func(string) bool { return true }, dial: dial, getTime: time.Now, appliedChanges: map[int64]bool{}}
+	c := &Client{IsInInventory: func(string) bool { return true }, dial: dial, getTime: time.Now, appliedChanges: map[int64]bool{}, cache: newRecordCache()}
 	c.GetMachine, c.repairDue = func(ownerName string) string { return ownerName }, make(signal, 1)
 	c.StartTask = func(task func()) { go task() }
 	c.inventories.Store(&[]*inventory{{}})
@@ -79,6 +82,9 @@ func (c *Client) Join(binding protocol.Binding, handleChange func(*Member)) *Mem
 	m.changed.L = &m.mutex
 	ctx, cancel := context.WithCancel(context.Background())
 	m.ctx, m.cancel = ctx, func() {
+		if ctx.Err() == nil {
+			m.cacheRecordLocked()
+		}
 		cancel()
 		c.members.Delete(m)
 	}

@@ -34,6 +34,7 @@ type Directory struct {
 	disk      blobDisk
 	usage     usage
 	recovery  recovery
+	erasure   erasure
 	startTime time.Time
 	// awaitsCopies is set until a repair has restored the blobs that the owner may have lost.
 	awaitsCopies bool
@@ -97,6 +98,7 @@ func NewDirectory(returnTTL time.Duration) *Directory {
 		orphans: orphanSet{byName: map[blobName]*orphan{}}, outdatedKeepers: map[*memberConn]struct{}{},
 	}
 	d.startWatchState()
+	d.startErasureWait()
 	return d
 }
 
@@ -188,7 +190,7 @@ func (c *memberConn) Read() (protocol.Message, error) {
 			IsAlone:        hasToken && e.record.IsSplit && len(e.memberCounts) == 1,
 			IsUnaccepted:   e.record.hasState() && e.record.Ballot == e.copiedBallot && e.promise.isAbove(e.copiedBallot),
 			RemainingBytes: c.directory.usage.getRemainingBytes(e), Recovery: c.directory.recovery,
-			JoinEpoch: c.joinEpoch, IsUnwatched: c.directory.watch.isUnwatched,
+			JoinEpoch: c.joinEpoch, IsUnwatched: c.directory.watch.isUnwatched, ErasureID: c.directory.getErasureIDLocked(),
 		}
 		if message, err := encodeMessage(&current); err != nil || !bytes.Equal(message.Data, c.sentView) {
 			if err = errors.Join(err, c.directory.logRecordLocked(e)); err != nil {

@@ -57,8 +57,8 @@ func TestProxyThatHasMissedADrainGetsNoEmptyMachine(t *testing.T) {
 }
 
 // expectLoginAfterLossOfOnlyFormerAgent gives its new process knownEpoch, and no repair from a current proxy.
-func expectLoginAfterLossOfOnlyFormerAgent(t *testing.T, knownEpoch Epoch, expected error) {
-	runOnCluster(t, Owners{Agents: []string{"a"}}, func(t *testing.T, c *modelCluster) {
+func expectLoginAfterLossOfOnlyFormerAgent(t *testing.T, former Owners, knownEpoch Epoch, expected error) {
+	runOnCluster(t, former, func(t *testing.T, c *modelCluster) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		go c.proxies[2].RunRepairs(ctx, func() int { return 2 })
@@ -77,11 +77,11 @@ func expectLoginAfterLossOfOnlyFormerAgent(t *testing.T, knownEpoch Epoch, expec
 }
 
 func TestProxyThatHasMissedNewAgentsGetsNoEmptyMachine(t *testing.T) {
-	expectLoginAfterLossOfOnlyFormerAgent(t, changedEpoch, ErrNoQuorum)
+	expectLoginAfterLossOfOnlyFormerAgent(t, Owners{Agents: []string{"a"}}, changedEpoch, ErrNoQuorum)
 }
 
-func TestKnownIssueOfAnErasedSingleAgentThatHasMissedItsSuccessors(t *testing.T) {
-	expectLoginAfterLossOfOnlyFormerAgent(t, Epoch{}, nil)
+func TestWitnessesOfAnErasedSingleAgentRefuseAProxyThatHasMissedItsSuccessors(t *testing.T) {
+	expectLoginAfterLossOfOnlyFormerAgent(t, Owners{Agents: []string{"a"}, Witness: "w", SpareWitnesses: []string{"x"}}, Epoch{}, ErrNoQuorum)
 }
 
 func TestSessionOnAProxyThatHasMissedADrainKeepsItsVisit(t *testing.T) {

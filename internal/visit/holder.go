@@ -92,6 +92,8 @@ func (d *Directory) acceptCall() protocol.Conn {
 			err = d.dismissMembers(accepted, request.Dismissal)
 		case operationRepair:
 			err = d.serveRepair(accepted, request.Epoch)
+		case operationReturnRecords:
+			err = d.receiveRecords(accepted)
 		case operationConfirmCopies:
 			err = accepted.send(d.confirmCopies(request.RoundID))
 		}

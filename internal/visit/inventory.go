@@ -52,6 +52,8 @@ func (i *inventory) isExpired() bool {
 type candidate struct {
 	name   string
 	weight uint64
+	// machine is set if the group has Machines.
+	machine string
 }
 
 func compareCandidates(a, b candidate) int {
@@ -77,6 +79,7 @@ func (c *Client) SetOwnersAt(epoch Epoch, next Owners, retention time.Duration, 
 	})
 	expiryTime, increase := time.Now().Add(retention), max(retention-c.retention, 0)
 	c.retention = retention
+	c.cache.setReturnTTL(retention)
 	for index, listed := range inventories {
 		if listed.isExpired() {
 			continue
@@ -168,8 +171,15 @@ func (i *inventory) rankOwners(key Key) []candidate {
 	if !i.homes.IsEmpty() {
 		group = i.Groups[i.homes.GetCell(flowtable.FindShard(key.Source, key.Target)).GroupIndex]
 	}
-	for _, name := range group.Agents {
+	for agentIndex, name := range group.Agents {
 		next := candidate{name: name, weight: xxhash.Sum64(append(prefix, name...))}
+		if len(group.Machines) > 0 {
+			next.machine = group.Machines[agentIndex]
+			ranked = slices.DeleteFunc(ranked, func(other candidate) bool { return other.machine == next.machine && compareCandidates(next, other) < 0 })
+			if slices.ContainsFunc(ranked, func(other candidate) bool { return other.machine == next.machine }) {
+				continue
+			}
+		}
 		index, _ := slices.BinarySearchFunc(ranked, next, compareCandidates)
 		ranked = slices.Insert(ranked, index, next)
 		ranked = ranked[:min(len(ranked), config.VisitAgentCount)]

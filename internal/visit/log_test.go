@@ -217,7 +217,8 @@ func TestAnswerFromBeforeTheLossOfADiskDoesNotCount(t *testing.T) {
 	})
 }
 
-func TestNewDeploymentServesWhileAnOwnerHasNeverStarted(t *testing.T) {
+// To the owners that answer, a new deployment is like the loss of their disks.
+func TestNewDeploymentServesWithoutAnOwnerOnlyAfterReturnTTL(t *testing.T) {
 	runOnCluster(t, threeAgents, func(t *testing.T, c *modelCluster) {
 		for _, name := range threeAgents.Agents {
 			c.stopOwner(name)
@@ -226,9 +227,8 @@ func TestNewDeploymentServesWhileAnOwnerHasNeverStarted(t *testing.T) {
 			c.startOwner(name, NewDirectory(returnTTL))
 			time.Sleep(10 * time.Second)
 		}
-		if c.owners["a"].IsRecovering() || c.owners["b"].IsRecovering() {
-			t.Fatal("an owner waits for one that has never had a visit")
-		}
+		expectVersion(t, c.proxies[0], 0, ErrNoQuorum)
+		time.Sleep(returnTTL + renewalInterval)
 		c.expectPayloadSizes(t)
 	})
 }

@@ -44,6 +44,8 @@ type modelCluster struct {
 	inventory    Owners
 	// members has those of the model's connections and archivers, also after Leave.
 	members []*Member
+	// hasSharedMachines makes the first letter of a name its machine.
+	hasSharedMachines bool
 	// sentBytes counts the messages to owners.
 	sentBytes int
 	// latency, unless it is zero, replaces the random delay of each message.
@@ -67,6 +69,14 @@ func startModelCluster(seed uint64, inventory Owners) *modelCluster {
 		proxy.IsInInventory = func(name string) (isListed bool) {
 			c.update(func() { isListed = !c.removed[name] && ctx.Err() == nil })
 			return isListed
+		}
+		proxy.GetMachine = func(name string) string {
+			c.update(func() {
+				if c.hasSharedMachines {
+					name = name[:1]
+				}
+			})
+			return name
 		}
 		c.proxies = append(c.proxies, proxy)
 	}

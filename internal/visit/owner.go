@@ -34,6 +34,8 @@ type ownerLink struct {
 	silenceTimer                *time.Timer
 	requestTime                 time.Time
 	hasFailed, isLate, isSilent bool
+	// hasNewErasure is the result of Client.recordErasureID for view.
+	hasNewErasure bool
 }
 
 func startOwnerLinkLocked(m *Member, agent candidate) *ownerLink {
@@ -112,6 +114,7 @@ func (o *ownerLink) readViews(conn protocol.Conn) {
 func (o *ownerLink) setView(next view) {
 	m, isNewRound := o.member, o.view == nil || o.view.Recovery.RoundID != next.Recovery.RoundID
 	o.view, o.hasFailed, o.isLate, o.isSilent = &next, false, false, false
+	o.hasNewErasure = m.client.recordErasureID(o.name, next.ErasureID)
 	o.sentRequest.Record = mergeRecords(o.sentRequest.Record, next.Record)
 	if o.isAcknowledged() {
 		o.silenceTimer.Stop()

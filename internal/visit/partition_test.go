@@ -33,6 +33,7 @@ func startProxies(count int) (proxies []*testProxy) {
 	directories := map[string]*Directory{}
 	for _, name := range ownerNames {
 		directories[name] = NewDirectory(returnTTL)
+		directories[name].finishRepair(repairResult{})
 	}
 	for index := range count {
 		p := &testProxy{isCut: map[string]bool{}, conns: map[string][]protocol.Conn{}}

@@ -62,10 +62,10 @@ func (m *Member) joinOwnersLocked() {
 
 // hasQuorumLocked reports whether a majority of each group has a view and satisfies isCounted.
 // An unavailable former owner counts too if its list of ballots shows that it has nothing newer.
-// An owner that has not caught up counts only if all answer, or in a new deployment.
+// An owner that has not caught up counts only if all answer.
 func (m *Member) hasQuorumLocked(isCounted func(*ownerLink) bool) bool {
 	for _, group := range m.groups {
-		var count, recoveringCount, answerCount, blankCount, redundantCount int
+		var count, recoveringCount, answerCount, redundantCount int
 		for _, agent := range group.candidates {
 			index, found := m.findOwnerLocked(agent)
 			if !found {
@@ -75,9 +75,6 @@ func (m *Member) hasQuorumLocked(isCounted func(*ownerLink) bool) bool {
 			hasAnswered := owner.view != nil && owner.view.Sequence >= owner.refreshSequence && !owner.isOutdated()
 			if hasAnswered {
 				answerCount++
-				if owner.view.Recovery.Phase == recoveryBlank {
-					blankCount++
-				}
 			}
 			switch {
 			case hasAnswered && isCounted(owner) && owner.view.Recovery.canVote(group):
@@ -88,10 +85,10 @@ func (m *Member) hasQuorumLocked(isCounted func(*ownerLink) bool) bool {
 				redundantCount++
 			}
 		}
-		if answerCount+redundantCount >= len(group.candidates) || blankCount == answerCount {
+		if answerCount+redundantCount >= len(group.candidates) {
 			count += recoveringCount
 		}
-		if count+redundantCount < group.quorumSize && !group.inventory.isExpired() {
+		if (count+redundantCount < group.quorumSize || m.awaitsRecordsLocked(group)) && !group.inventory.isExpired() {
 			return false
 		}
 	}

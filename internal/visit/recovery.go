@@ -17,7 +17,7 @@ const (
 	recoveryIntact
 	// recoveryOutdated follows a start with other files, or a reboot.
 	recoveryOutdated
-	// recoveryBlank follows a start without files.
+	// recoveryBlank follows a start without files, or with a damaged database.
 	recoveryBlank
 )
 
@@ -50,6 +50,8 @@ type repairGreeting struct {
 	AwaitsCopies bool `json:"awaits_copies,omitempty"`
 	// HasFailedStore is set for an owner that is only a source of records and blobs.
 	HasFailedStore bool `json:"has_failed_store,omitempty"`
+	// ErasureID is that of view.
+	ErasureID uint64 `json:"erasure_id,omitempty"`
 }
 
 // repairRequest is one step of operationRepair, which has one of these fields.
@@ -102,6 +104,7 @@ func (d *Directory) endExpiredRecoveryLocked() {
 }
 
 func (d *Directory) setRecoveryLocked(next recovery) {
+	d.restartErasureWaitLocked()
 	d.recovery = next
 	d.store.markChanged(Key{})
 	d.signalMembersLocked()
@@ -114,7 +117,7 @@ func (d *Directory) serveRepair(caller *call, epoch Epoch) error {
 	}
 	d.mutex.Lock()
 	d.endExpiredRecoveryLocked()
-	initial := repairGreeting{recovery: d.recovery, AwaitsCopies: d.awaitsCopies, HasFailedStore: d.checkStoreLocked() != nil}
+	initial := repairGreeting{recovery: d.recovery, AwaitsCopies: d.awaitsCopies, HasFailedStore: d.checkStoreLocked() != nil, ErasureID: d.getErasureIDLocked()}
 	d.mutex.Unlock()
 	err := caller.send(initial)
 	for err == nil {

@@ -64,10 +64,7 @@ func (c *Client) repairRecords(ctx context.Context, inventories []*inventory) (p
 	}
 	r.startCalls(ctx)
 	startedCount := len(r.owners) - len(r.listFailedOwners())
-	roundID, isNewDeployment := r.chooseRoundID()
-	if isNewDeployment && 2*startedCount <= len(r.owners) {
-		return plan, true // The next owner that connects starts another round.
-	}
+	roundID := r.chooseRoundID()
 	r.runOnOwners(func(owner *repairedOwner) (err error) {
 		if err = owner.call.send(repairRequest{RoundID: &roundID}); err == nil {
 			owner.listed, err = receiveBallots(owner.call)
@@ -76,11 +73,9 @@ func (c *Client) repairRecords(ctx context.Context, inventories []*inventory) (p
 	})
 	latest := r.findLatestEntries()
 	r.pushEntries(latest)
-	result := repairResult{UnheardOwners: r.listFailedOwners()}
-	if isNewDeployment {
-		result.UnheardOwners = nil
-	}
+	unheardNames := r.listUnheardOwners()
 	r.runOnOwners(func(owner *repairedOwner) error {
+		result := repairResult{UnheardOwners: slices.DeleteFunc(slices.Clone(unheardNames), func(name string) bool { return r.owners[name] == owner })}
 		if err := owner.call.send(repairRequest{Result: &result}); err != nil {
 			return err
 		}
@@ -102,6 +97,7 @@ func (r *repairRound) startCalls(ctx context.Context) {
 			started, err := r.client.startCall(ctx, name, repairDialTimeout, callRequest{Operation: operationRepair, Epoch: r.epoch})
 			if err == nil && started.receive(&owner.recovery) == nil {
 				owner.call, started.timeout = started, transferTimeout
+				r.client.recordErasureID(name, owner.recovery.ErasureID)
 			}
 		})
 	}
@@ -131,26 +127,46 @@ func (r *repairRound) listFailedOwners() (names []string) {
 	return names
 }
 
-// chooseRoundID keeps the owners' common id unless one recovers. A deployment is new if no
-// owner that answers has ever had a file, provided that most answer.
-func (r *repairRound) chooseRoundID() (roundID uint64, isNewDeployment bool) {
-	roundIDs, blankCount, answerCount := map[uint64]bool{}, 0, 0
+// listUnheardOwners returns the failed owners, and those that may lack what only a failed one still has.
+// That matters only with witnesses: among three agents, one that has failed already keeps the others from voting.
+func (r *repairRound) listUnheardOwners() []string {
+	failedNames := r.listFailedOwners()
+	names := slices.Clone(failedNames)
+	for _, listed := range r.inventories {
+		for _, owners := range listed.ListGroups() {
+			if owners.Witness == "" || !slices.ContainsFunc(owners.ListNames(), func(name string) bool { return slices.Contains(failedNames, name) }) {
+				continue
+			}
+			group := ownerGroup{quorumSize: owners.CountVisitOwners()/2 + 1}
+			for _, name := range owners.ListNames() {
+				group.candidates = append(group.candidates, candidate{name: name})
+			}
+			for _, name := range owners.ListNames() {
+				if owner := r.owners[name]; owner != nil && !owner.recovery.canVote(group) && !slices.Contains(names, name) {
+					names = append(names, name)
+				}
+			}
+		}
+	}
+	return names
+}
+
+// chooseRoundID keeps the owners' common id unless one recovers.
+func (r *repairRound) chooseRoundID() (roundID uint64) {
+	roundIDs := map[uint64]bool{}
 	for _, owner := range r.owners {
 		if owner.call == nil {
 			continue
 		}
-		roundID, answerCount = owner.recovery.RoundID, answerCount+1
+		roundID = owner.recovery.RoundID
 		if roundIDs[roundID] = true; !owner.recovery.isComplete() {
 			roundIDs[0] = true
-		}
-		if owner.recovery.Phase == recoveryBlank {
-			blankCount++
 		}
 	}
 	if len(roundIDs) > 1 || roundID == 0 {
 		roundID = rand.Uint64() | 1
 	}
-	return roundID, blankCount == answerCount
+	return roundID
 }
 
 func (r *repairRound) findLatestEntries() map[Key]latestEntry {

@@ -53,6 +53,7 @@ func (c *Client) RunRepairs(ctx context.Context, getProxyIndex func() int) {
 	r := &repairer{client: c, due: c.repairDue, watchers: map[string]*ownerWatcher{}, planned: make(signal, 1)}
 	defer r.workers.Wait()
 	r.workers.Go(func() { r.copyBlobs(ctx) })
+	r.workers.Go(func() { c.returnRecords(ctx) })
 	retry := backoff.Backoff{Minimum: 100 * time.Millisecond, Maximum: time.Minute}
 	var retryTimer <-chan time.Time
 	// Further rounds find a blob that an owner had confirmed before its failure, and that was committed after the first.

@@ -153,7 +153,7 @@ func (s *saver) loadFiles() error {
 		return err
 	}
 	phase := recoveryOutdated
-	if isMissing(s.path) {
+	if s.isDamaged || isMissing(s.path) {
 		phase = recoveryBlank
 	} else if content.identity != "" && content.identity == readIdentity(s.path+identitySuffix) {
 		phase = recoveryIntact
@@ -176,6 +176,7 @@ func (d *Directory) loadState(phase recoveryPhase, blobSizes map[blobName]int64,
 	}
 	d.markLoadedOrphansLocked()
 	d.recovery.Phase, d.startTime, d.store.isUnread = phase, time.Now(), false
+	d.restartErasureWaitLocked()
 	d.usage.capacity = d.disk.measureCapacity(d.usage.totalBytes)
 }
 

@@ -6,8 +6,8 @@
 // A session changes the State before it confirms a write. A visit that has lost that place is
 // refused with ErrLost.
 //
-// The State is a compare-and-swap register (CASPaxos) on the first three agents
-// in the visit's rendezvous order, its owners. Two agents have one or three
+// The State is a compare-and-swap register (CASPaxos) on the first three agents of different
+// machines in the visit's rendezvous order, its owners. Agents on fewer machines have
 // witnesses beside them. A connection is a Member at a majority, and at all if one is slow or once
 // it changes the State. The latest small deltas are part of the State. Other deltas and archives
 // are in Blobs, which two owners have before a State names them, and which nobody here interprets.
@@ -241,6 +241,8 @@ type view struct {
 	// RemainingBytes is the size of the further deltas that the owner has space for.
 	RemainingBytes int64
 	Recovery       recovery
+	// ErasureID is set while an owner that has started without files waits for the records of the proxies.
+	ErasureID uint64
 	// JoinEpoch was the owner's when the member joined.
 	JoinEpoch Epoch
 	// IsUnwatched asks the member's proxy for repairs.

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
@@ -120,4 +122,56 @@ func TestVisitsOfTheReleaseKeepTheirLogsAndArchives(t *testing.T) {
 	large.expectOnce(trigger, triggerReply)
 	expectUnchanged()
 	c.waitForArchives(t, "agent-1", "agent-2")
+}
+
+func TestVisitsOfTheReleaseMoveToOwnersOnMoreMachines(t *testing.T) {
+	t.Parallel()
+	// The agents of the last case all share a machine.
+	for _, agentCount := range []int{1, 4} {
+		t.Run(fmt.Sprint(agentCount), func(t *testing.T) { checkOwnersOfRelease(t, agentCount) })
+	}
+}
+
+func checkOwnersOfRelease(t *testing.T, agentCount int) {
+	t.Parallel()
+	testenv.ReserveCores(t, labtest.LabCoreCount)
+	const visitCount = 8
+	binary, directory := labtest.Build(t), t.TempDir()
+	c := startDetachedLab(t, getReleaseBinary("5e986ed4"), directory, "up", fmt.Sprint("--agents=", agentCount), "--full=1", "--cheap=ssh=4")
+	path := filepath.Join(directory, config.FileName)
+	source, err := os.ReadFile(path)
+	testenv.RequireNoError(t, err)
+	source = regexp.MustCompile(`(name: agent-\d\s+machine: )\S+`).ReplaceAll(source, []byte("${1}front-1"))
+	testenv.RequireNoError(t, os.WriteFile(path, source, 0o644))
+	c.RunCLI(t, "config", "apply")
+	v := c.newVisitor(t, "ssh")
+	for index := range visitCount {
+		v.withSource(index).uploadWithSCP(strings.Repeat("uploaded\n", 1+index*1000), "/tmp/f")
+	}
+	testenv.RequireNoError(t, c.Down())
+
+	c.Lab = startDetachedLab(t, binary, directory, "start").Lab
+	expectFiles := func(firstIndex int) {
+		for index := firstIndex; index < visitCount; index += 2 {
+			v.withSource(index).expectOnce("grep -c uploaded /tmp/f", fmt.Sprint(1+index*1000))
+		}
+	}
+	expectFiles(0)
+	testenv.WaitUntil(t, "the witnesses have the blobs", func() bool {
+		names := map[string]bool{}
+		for _, pattern := range []string{"switch-*", "proxy-*"} {
+			paths, _ := filepath.Glob(filepath.Join(directory, "data", pattern, "visits", "*,*")) // The pattern is valid.
+			for _, path := range paths {
+				names[filepath.Base(path)] = true
+			}
+		}
+		return len(names) >= visitCount-1
+	})
+	for _, action := range []func(string) error{c.EraseDisk, c.Restart} {
+		for index := range agentCount {
+			testenv.RequireNoError(t, action(fmt.Sprint("agent-", index+1)))
+		}
+	}
+	c.RunCLI(t, "health", "--wait", "1m")
+	expectFiles(1)
 }

@@ -59,6 +59,9 @@ type Deployment struct {
 
 	// DrainedCells names the cells that get no new sessions. It comes from the controllers.
 	DrainedCells []string `yaml:"-"`
+	// UsesEarlierOwnerRule counts each agent as a machine, and gives a single one no witnesses. It comes
+	// from settings that an earlier release has stored, whose visits are on those owners.
+	UsesEarlierOwnerRule bool `yaml:"-"`
 	// Path is the file from whose directory relative paths were resolved.
 	Path string `yaml:"-"`
 	// Source is the text that was parsed. Controllers distribute it.

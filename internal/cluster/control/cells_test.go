@@ -92,7 +92,7 @@ func TestOwnersOfVisitsAreSharedAgentsIfThereAreEnough(t *testing.T) {
 	for cells, expected := range map[string][]string{
 		"aaas":            {"agents-1 agents-2 agents-3 agents-4"},
 		"aasss":           {"agents-3 agents-4 agents-5"},
-		"aaabbss":         {"agents-1 agents-2 agents-3", "agents-4 agents-5 proxies-4"},
+		"aaabbss":         {"agents-1 agents-2 agents-3", "agents-4 agents-5 proxies-4 proxies-5"},
 		"aabbccssss":      {"agents-7 agents-8 agents-9 agents-10"},
 		"aabbsssssssssss": {"agents-5 agents-6 agents-7 agents-8 agents-9", "agents-10 agents-11 agents-12 agents-13 agents-14 agents-15"},
 	} {

@@ -30,7 +30,7 @@ type Change struct {
 // parsed inventory is previous.
 func (c Change) BuildSettings(current Settings, previous *config.Deployment, now time.Time) (Settings, error) {
 	next := Settings{Version: max(current.Version+1, now.Unix()), Inventory: current.Inventory, Files: current.Files, Rules: current.Rules}
-	next.Revocations = current.Revocations.Merge(c.Revocations)
+	next.Revocations, next.OwnerRule = current.Revocations.Merge(c.Revocations), currentOwnerRule
 	if err := c.Revocations.Validate(now); err != nil {
 		return Settings{}, err
 	}
@@ -61,7 +61,7 @@ func (c Change) BuildSettings(current Settings, previous *config.Deployment, now
 		return Settings{}, err
 	}
 	marked := *deployment
-	marked.DrainedCells = next.listDrainedCells(deployment)
+	marked.DrainedCells, marked.UsesEarlierOwnerRule = next.listDrainedCells(deployment), false
 	next.FormerOwners = current.extendFormerOwners(previous, &marked, now)
 	return next, nil
 }

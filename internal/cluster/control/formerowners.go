@@ -1,6 +1,8 @@
 package control
 
 import (
+	"cmp"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"time"
@@ -10,6 +12,9 @@ import (
 
 // formerOwnersMargin covers the distribution of a change, and the error of a proxy's clock.
 const formerOwnersMargin = time.Hour
+
+// currentOwnerRule is the version of config.Deployment.ListVisitOwners.
+const currentOwnerRule = 1
 
 // FormerOwners tells a proxy that starts after a change of the agents where the
 // visits from before that change are recorded.
@@ -48,8 +53,20 @@ func (s Settings) ListFormerOwners(now time.Time) (listed []FormerOwners) {
 	return listed
 }
 
-// validateOwnerChange keeps a change from removing all owners that may have recorded
-// a visit's writes, after which the visit would start over on an empty machine.
+// UpgradeOwnerRule returns the successor of s, whose parsed inventory is deployment, in which the owners
+// of the earlier rule are former ones. isNeeded is false if the rules select the same owners.
+func (s Settings) UpgradeOwnerRule(deployment *config.Deployment, now time.Time) (next Settings, isNeeded bool, err error) {
+	upgraded := *deployment
+	if upgraded.UsesEarlierOwnerRule = false; s.OwnerRule == currentOwnerRule || upgraded.ListVisitOwners().IsEqual(deployment.ListVisitOwners()) {
+		return s, false, nil
+	}
+	next, err = Change{}.BuildSettings(s, deployment, now)
+	next.History = s.getHistory().addRevisions(Revision{Version: next.Version, Lineage: Lineage{ID: rand.Text()}})
+	return next, true, err
+}
+
+// validateOwnerChange keeps a change from removing all owners that may have recorded a visit's
+// writes, after which the visit would start over on an empty machine, or both machines that have one of its files.
 func (s Settings) validateOwnerChange(previous, next *config.Deployment, unusedNames []string, now time.Time) error {
 	if previous.ReturnTTL == 0 || next.ReturnTTL == 0 {
 		return nil
@@ -65,10 +82,15 @@ func (s Settings) validateOwnerChange(previous, next *config.Deployment, unusedN
 	for _, owners := range groups {
 		removed := slices.DeleteFunc(owners.ListNames(), isListedIn(next))
 		removed = slices.DeleteFunc(removed, func(name string) bool { return slices.Contains(unusedNames, name) })
-		limit := (min(len(owners.Agents), config.VisitAgentCount) + len(owners.ListWitnesses())) / 2
-		if len(removed) > limit && slices.ContainsFunc(removed, isListedIn(previous)) {
-			return fmt.Errorf("the owners of visits %q would be removed within return_ttl (%s), expected at most %d: add their successors, and remove one per return_ttl, or set return_ttl to 0s, which ends all visits",
-				removed, previous.ReturnTTL, limit)
+		// A visit has one owner among the agents of a machine, and never both copies of a file on one machine.
+		visitOwners, machines := map[string]bool{}, map[string]bool{}
+		for _, name := range removed {
+			node, _ := previous.FindNode(name)
+			visitOwners[owners.GetMachine(name)], machines[cmp.Or(node.Machine, owners.GetMachine(name))] = true, true
+		}
+		if limit := owners.CountVisitOwners() / 2; (len(visitOwners) > limit || len(machines) > 1) && slices.ContainsFunc(removed, isListedIn(previous)) {
+			return fmt.Errorf("the owners of visits %q would be removed within return_ttl (%s), and may have the last copy of a write: add their successors, and remove one per return_ttl, or set return_ttl to 0s, which ends all visits",
+				removed, previous.ReturnTTL)
 		}
 	}
 	return nil

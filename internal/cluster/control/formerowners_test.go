@@ -2,6 +2,8 @@ package control
 
 import (
 	"bytes"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,6 +55,56 @@ func TestAMajorityOfAVisitsOwnersCannotBeRemovedWithinReturnTTL(t *testing.T) {
 	}
 	_, err = withoutTwo.BuildSettings(settings, reduced, now.Add(initial.ReturnTTL+time.Second))
 	testenv.RequireNoError(t, err)
+}
+
+// parseWithAgents returns the example with its first agentCount agents, after replacements.
+func parseWithAgents(t *testing.T, agentCount int, replacements ...string) *config.Deployment {
+	source, _, _ := strings.Cut(string(config.ExampleFile), fmt.Sprint("  - name: agent-", agentCount+1))
+	deployment, err := config.Parse(config.FileName, []byte(strings.NewReplacer(replacements...).Replace(source)))
+	testenv.RequireNoError(t, err)
+	deployment.Rules = ""
+	return deployment
+}
+
+func TestBothHoldersOfAFileCannotBeRemovedWithinReturnTTL(t *testing.T) {
+	initial := parseWithAgents(t, 2) // Its witnesses are switch-1, proxy-3 and controller-1.
+	settings, err := ReadSettings(initial)
+	testenv.RequireNoError(t, err)
+	for _, test := range []struct {
+		replacements []string
+		isAccepted   bool
+	}{
+		{[]string{"agent-1", "agent-8"}, true},
+		{[]string{"agent-1", "agent-8", "agent-2", "agent-9"}, false},
+		{[]string{"agent-1", "agent-8", "switch-1", "switch-9"}, false},
+	} {
+		_, err := Change{Inventory: parseWithAgents(t, 2, test.replacements...).Source}.BuildSettings(settings, initial, time.Now())
+		if (err == nil) != test.isAccepted {
+			t.Errorf("%+v: the error is %v", test, err)
+		}
+	}
+}
+
+func TestOwnersOfAnEarlierReleaseBecomeFormerOwners(t *testing.T) {
+	for agentCount, expectedChange := range map[int]bool{1: true, 2: false, 3: false} {
+		settings, err := ReadSettings(parseWithAgents(t, agentCount))
+		testenv.RequireNoError(t, err)
+		settings.OwnerRule = 0
+		earlier, err := settings.ParseInventory(config.FileName)
+		testenv.RequireNoError(t, err)
+		next, isNeeded, err := settings.UpgradeOwnerRule(earlier, time.Now())
+		if err != nil || isNeeded != expectedChange {
+			t.Fatalf("with %d agents, isNeeded is %t and the error is %v", agentCount, isNeeded, err)
+		}
+		state, err := State{Settings: settings, Deployment: earlier}.applyUpdate(Update{Settings: &next})
+		testenv.RequireNoError(t, err)
+		if former := state.ListFormerOwners(time.Now()); isNeeded && (len(former) != 1 || len(former[0].ListNames()) != 1 || len(state.Deployment.ListVisitOwners().ListNames()) != 3) {
+			t.Errorf("the owners change from %v to %v, expected from one to three", former, state.Deployment.ListVisitOwners())
+		}
+		if _, isNeeded, _ := state.UpgradeOwnerRule(state.Deployment, time.Now()); isNeeded {
+			t.Errorf("with %d agents, the upgrade is repeated", agentCount)
+		}
+	}
 }
 
 func TestRaisedReturnTTLExtendsOnlyUnexpiredFormerOwners(t *testing.T) {

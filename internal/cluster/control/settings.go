@@ -40,11 +40,13 @@ type Settings struct {
 	Lineage      Lineage         `json:"lineage,omitzero"`
 	History      History         `json:"history,omitzero"`
 	ChangeTimes  ChangeTimes     `json:"change_times,omitzero"`
+	// OwnerRule is currentOwnerRule, or 0 for config.Deployment.UsesEarlierOwnerRule.
+	OwnerRule int `json:"owner_rule,omitempty"`
 }
 
 // ReadSettings returns the settings in the local files, validated.
 func ReadSettings(deployment *config.Deployment) (Settings, error) {
-	settings := Settings{Inventory: compressBytes(deployment.Source), Rules: rules.DefaultFile}
+	settings := Settings{Inventory: compressBytes(deployment.Source), Rules: rules.DefaultFile, OwnerRule: currentOwnerRule}
 	if deployment.Rules == "" {
 		return settings, nil
 	}
@@ -112,7 +114,7 @@ func (s Settings) readInventory() ([]byte, error) {
 }
 
 func (s Settings) markDrained(deployment *config.Deployment) {
-	deployment.DrainedCells = s.listDrainedCells(deployment)
+	deployment.DrainedCells, deployment.UsesEarlierOwnerRule = s.listDrainedCells(deployment), s.OwnerRule == 0
 	for decoy := range deployment.AllDecoys() {
 		decoy.Drained = decoy.Drained || slices.Contains(s.Drained, decoy.Name)
 	}

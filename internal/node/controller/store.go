@@ -242,7 +242,7 @@ func (s *store) replaceValue(ctx context.Context, key string, expectedRevision i
 	return err
 }
 
-// reconcileAsLeader maintains the flow table, unverifiedKey and etcd's members while this
+// reconcileAsLeader maintains the flow table, unverifiedKey, the settings' format and etcd's members while this
 // member leads, until ctx ends.
 func (s *store) reconcileAsLeader(ctx context.Context) {
 	for sleep.For(ctx, retryInterval) {
@@ -252,13 +252,24 @@ func (s *store) reconcileAsLeader(ctx context.Context) {
 		stepContext, cancel := context.WithTimeout(ctx, quorumTimeout)
 		current, err := s.readLatestSnapshot(stepContext)
 		if err == nil {
-			err = errors.Join(s.compileTable(stepContext, current), s.verifyData(stepContext, current), s.reconcileMembers(stepContext, current.deployment))
+			err = errors.Join(s.compileTable(stepContext, current), s.verifyData(stepContext, current), s.upgradeSettings(stepContext, current),
+				s.reconcileMembers(stepContext, current.deployment))
 		}
 		cancel()
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("cannot reconcile the cluster state", "error", err)
 		}
 	}
+}
+
+// upgradeSettings waits until the nodes have returned any settings that the controllers lack.
+func (s *store) upgradeSettings(ctx context.Context, current *snapshot) error {
+	next, isNeeded, err := current.settings.UpgradeOwnerRule(current.deployment, time.Now())
+	if !isNeeded || err != nil || current.unverifiedRevision != 0 {
+		return err
+	}
+	slog.Info("moving the visits to owners on more machines", "version", next.Version)
+	return s.replaceValue(ctx, settingsKey, current.settingsRevision, next)
 }
 
 func (s *store) compileTable(ctx context.Context, current *snapshot) error {
