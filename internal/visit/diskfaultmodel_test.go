@@ -32,6 +32,7 @@ func TestModelOfDiskFaults(t *testing.T) {
 			v.waitForRepair()
 			v.cutPower(slices.Sorted(maps.Keys(v.listOwners())))
 			v.waitForRepair()
+			v.waitForMembers()
 			v.expectConnection("last")
 			if writeCount += uint64(len(v.confirmed)); t.Failed() {
 				t.Logf("seed %d", seed)
@@ -40,6 +41,15 @@ func TestModelOfDiskFaults(t *testing.T) {
 	}
 	if !t.Failed() && *seedCount >= 100 && writeCount < 5**seedCount {
 		t.Errorf("%d writes were confirmed, expected at least 10 for each seed", writeCount)
+	}
+}
+
+// waitForMembers outlasts the changes of those that have left. A restart has taken their tokens, so they may conflict with a new connection.
+func (c *modelCluster) waitForMembers() {
+	var members []*Member
+	c.update(func() { members = c.members })
+	for _, m := range members {
+		<-m.Done()
 	}
 }
 

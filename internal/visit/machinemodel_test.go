@@ -31,6 +31,7 @@ func TestModelOfMachineLoss(t *testing.T) {
 				v.loseMachine(round)
 				v.waitForRepair()
 			}
+			v.waitForMembers()
 			if v.expectConnection("last"); t.Failed() {
 				t.Logf("seed %d", seed)
 			}
