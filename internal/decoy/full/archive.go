@@ -9,10 +9,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"log/slog"
 	"math/rand/v2"
 	"os"
-	"path"
 	"slices"
 	"time"
 
@@ -274,64 +272,6 @@ func openSavedLayers(versions []layerVersion) (layers []*sandbox.Layer, err erro
 		layers = append(layers, layer)
 	}
 	return layers, nil
-}
-
-// resumeServer precedes the binding.
-func (s *slotService) resumeServer(ctx context.Context, header sandboxHeader) error {
-	d := s.daemon
-	if s.mayLackRows = slices.Contains(header.UnflushedServers, s.protocolName); s.mayLackRows {
-		return fmt.Errorf("the server of %s was not flushed, and may have lost its rows", s.protocolName)
-	}
-	if d == nil || d.bindScript != "" || !header.IsShutDown && slices.Contains(header.StoppedServers, s.protocolName) {
-		return nil
-	}
-	if header.IsShutDown && d.rebootScript != "" {
-		if err := runBeforeBinding(ctx, s.sandbox, d.buildCommand(d.rebootScript, header.listDumpVariables()...), nil); err != nil {
-			return fmt.Errorf("reboot %s: %w", d.program, err)
-		}
-	}
-	if err := runBeforeBinding(ctx, s.sandbox, d.buildCommand(d.resumeScript), nil); err != nil {
-		return fmt.Errorf("start %s: %w", d.program, err)
-	}
-	if err := s.loadRows(ctx, header); err != nil {
-		s.mayLackRows = true // Its clients must not read the tables without their rows.
-		stopErr := s.sandbox.Run(ctx, sandbox.Command{Script: "pkill --signal KILL --exact " + path.Base(d.program), User: d.user}, nil)
-		return fmt.Errorf("load the rows of %s: %w", d.program, errors.Join(err, stopErr))
-	}
-	return nil
-}
-
-// loadRows does nothing unless header has a dump of this server.
-func (s *slotService) loadRows(ctx context.Context, header sandboxHeader) error {
-	switch d := s.daemon; {
-	case header.HasUnloggedDump && d.unloggedScript != "":
-		defer sandbox.WaitForFileClock()
-		return s.loadUnloggedTables(ctx)
-	case (header.HasDump || header.CrashDumpID != "") && d.loadScript != "":
-		return runBeforeBinding(ctx, s.sandbox, d.buildClientCommand(d.loadScript, header.listDumpVariables()...), nil)
-	}
-	return nil
-}
-
-// resumeServers leaves a broken database down if the slot's other services still have files to serve.
-func (s *sandboxSlot) resumeServers(ctx context.Context, binding protocol.Binding, header sandboxHeader) error {
-	for _, protocolName := range header.AddedServices {
-		source, err := s.origin.machine.findSandboxService(protocolName)
-		if err != nil {
-			return err
-		}
-		s.addService(source)
-	}
-	for _, service := range s.listServices() {
-		switch err := service.resumeServer(ctx, header); {
-		case err == nil:
-		case ctx.Err() != nil || !binding.SharesSlot() && len(header.AddedServices) == 0:
-			return err
-		default:
-			slog.Warn("a server of a restored slot stays down", "session", binding.SessionID, "error", err)
-		}
-	}
-	return nil
 }
 
 func (s *sandboxService) resumeSlot(ctx context.Context, slot *sandboxSlot, binding protocol.Binding, header sandboxHeader) error {

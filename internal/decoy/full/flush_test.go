@@ -1,8 +1,11 @@
 package full
 
 import (
+	"bufio"
+	"context"
 	"testing"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/protocol/mysql"
 	"decoysplice/internal/protocol/postgres"
 )
@@ -55,4 +58,29 @@ func TestSnapshotBesideASessionHasUnloggedRows(t *testing.T) {
 		`0.30000000000000004 \x00ff 6 7 1`)
 	v.expectReply(postgres.Name, "first", `INSERT INTO "a'%s".parent DEFAULT VALUES RETURNING id * 11`, "33")
 	v.expectOutput(`psql -AtU postgres -c 'TABLE u' 'é x'; `+listDumps, `^9\n\.boot\n$`)
+}
+
+func TestRowsInMemoryAreSavedWithoutTheVisitsSearchPrograms(t *testing.T) {
+	v := startServerVisit(t, "ssh")
+	v.expectReply(postgres.Name, "first", "CREATE UNLOGGED TABLE t AS SELECT 11", "")
+	v.expectReply(mysql.Name, "first", "CREATE TABLE t ENGINE=MEMORY SELECT 22", "")
+	v.expectOutput("rm /usr/bin/{find,grep,od}", "^$")
+	v.moveSlot()
+	v.expectReply(postgres.Name, "first", "TABLE t", "11")
+	v.expectReply(mysql.Name, "first", "SELECT * FROM t", "22")
+}
+
+func TestServerThatNeverStartsPreventsNoRestore(t *testing.T) {
+	v := startServerVisit(t, "ssh")
+	v.expectReply(postgres.Name, "first", "CREATE TABLE t AS SELECT 11", "")
+	v.expectReply(mysql.Name, "first", "SELECT 22", "22")
+	v.expectOutput(`rm /usr/sbin/mariadbd; printf '#!/bin/sh\nexec sleep 999' >/usr/sbin/mariadbd; chmod +x /usr/sbin/mariadbd`, "^$")
+	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
+	defer cancel()
+	restored, err := v.machine.RestoreSnapshot(ctx, v.binding, bufio.NewReader(takeSnapshot(t, v.slot)))
+	testenv.RequireNoError(t, err)
+	defer restored.Close()
+	v.slot = restored
+	v.expectReply(postgres.Name, "first", "TABLE t", "11")
+	v.expectServerDown(mysql.Name)
 }

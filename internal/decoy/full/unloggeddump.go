@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"decoysplice/internal/decoy/sandbox"
 )
 
 // PostgreSQL's recovery empties unlogged tables, and no checkpoint but that of a shutdown writes them. While the server
@@ -33,7 +35,8 @@ func (s *slotService) dumpUnloggedTables(ctx context.Context) error {
 	return s.runInEachDatabase(ctx, s.runMaintenance, func() string {
 		freeBytes, _ := s.sandbox.ReadFreeDiskSpace()
 		loop := strings.Replace(fmt.Sprintf(unloggedLoop, dumpTable, dumpSequence), "DECLARE", fmt.Sprintf("DECLARE free_bytes bigint := %d;", int64(freeBytes)-checkpointBytes), 1)
-		return fmt.Sprintf("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET lock_timeout = 100; SET statement_timeout = %d; %s; COMMIT", flushTimeout.Milliseconds(), loop)
+		return fmt.Sprintf(`BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
+			SET log_min_messages = panic; SET lock_timeout = 100; SET statement_timeout = %d; %s; COMMIT`, flushTimeout.Milliseconds(), loop)
 	})
 }
 
@@ -42,6 +45,7 @@ func (s *slotService) loadUnloggedTables(ctx context.Context) error {
 	const skipNewRelation = `CONTINUE WHEN (pg_stat_file(relation.path, true)).size IS NULL; `
 	const loadTable = skipNewRelation + `EXECUTE format('COPY %s FROM %L (FORMAT binary)', relation.name, relation.path)`
 	const loadSequence = skipNewRelation + `PERFORM setval(relation.name, split_part(line, E'\t', 1)::bigint, split_part(line, E'\t', 2)::boolean) FROM pg_read_file(relation.path) AS line`
+	defer sandbox.WaitForFileClock()
 	defer s.removeUnloggedDump(ctx)
 	runAsAdministrator := func(ctx context.Context, database string, action func(*sqlSession) error) error {
 		return s.runInDatabase(ctx, s.daemon.defaultLogin, database, action)

@@ -8,15 +8,18 @@ run_sql() {
 dump_prefix=/var/lib/mysql/ib_memory
 # has_dump succeeds if those files have every confirmed row.
 has_dump() { $HAS_DUMP || { [[ $CRASH_DUMP_ID ]] && grep --quiet --no-messages --line-regexp --fixed-strings -e "$CRASH_DUMP_ID" $dump_prefix.id; }; }
-# list_memory_tables prints the path of each definition, with a NUL.
-list_memory_tables() {
-	local file engine
-	read_byte() { od --address-radix=n --format=u1 --skip-bytes="$1" --read-bytes=1 "$file"; }
-	while IFS= read -r -d '' file; do
+# find_memory_tables sets definitions to the path of each. It runs no program, since one that the visit has removed would find none.
+find_memory_tables() {
+	local LC_ALL=C file offset byte
+	definitions=()
+	for file in /var/lib/mysql/*/*.frm; do
+		[[ -f $file && -r $file ]] || continue
 		# Byte 3 is the table's engine, and byte 61 that of its partitions. 6 is MEMORY, and 20 partitioning.
-		engine=$(read_byte 3)
-		((engine != 20)) || engine=$(read_byte 61)
-		((engine != 6)) || printf '%s\0' "$file"
-	done < <(grep --files-with-matches --null --recursive --include='*.frm' -e MEMORY -e partition /var/lib/mysql)
+		for ((offset = 0; offset <= 61; offset++)); do
+			IFS= read -r -n 1 -d '' byte || break
+			((offset != 3)) || [[ $byte == $'\x14' ]] || break
+		done <"$file"
+		[[ $byte != $'\x06' ]] || definitions+=("$file")
+	done
 }
 compute_checksums() { run_sql "SET sql_mode = ANSI_QUOTES, NAMES utf8mb4; $(<$dump_prefix.check)"; }

@@ -1,5 +1,5 @@
 # shellcheck disable=SC2154 # mariadb-client.sh sets those variables.
-mapfile -d '' definitions < <(list_memory_tables)
+find_memory_tables
 ((${#definitions[@]})) || exit 0
 rm -f $dump_prefix.*
 trap '[[ -f $dump_prefix.sums ]] || rm -f $dump_prefix.*' EXIT # A partial dump may have filled the disk.

@@ -1,7 +1,7 @@
 # shellcheck disable=SC2154 # mariadb-client.sh sets those variables.
 has_dump || exit 0
 # A trigger would run again for each row. The server reads its file when it opens the table.
-mapfile -d '' definitions < <(list_memory_tables)
+find_memory_tables
 rename_triggers() {
 	local definition base
 	for definition in "${definitions[@]}"; do

@@ -1,4 +1,6 @@
-if ! has_dump && list_memory_tables | grep --null-data --max-count=1 . >&2; then
-	echo ': this MEMORY table has lost its rows' >&2
+# shellcheck disable=SC2154 # mariadb-client.sh sets those variables.
+find_memory_tables
+if ((${#definitions[@]})) && ! has_dump; then
+	echo "${definitions[0]}: this MEMORY table has lost its rows" >&2
 	exit 1
 fi

@@ -23,3 +23,5 @@ copy_configuration() {
 		[[ ! -f $data/$name ]] || cp -p "$data/$name" "$boot_copies"
 	done
 }
+# has_unlogged_table finds an initialization fork. It runs no program, since one that the visit has removed would find none.
+has_unlogged_table() { compgen -G "$data/base/*/*_init" >/dev/null || compgen -G "$data/pg_tblspc/*/*/*/*_init" >/dev/null; }
