@@ -159,7 +159,8 @@ func (s *leasedSlot) saveOrphan(hostContext context.Context) {
 	}
 }
 
-// waitUntilSaved accepts a nil receiver. After progressInterval, its error wraps link.ErrHostNotReady, unless waitDeadline has passed.
+// waitUntilSaved accepts a nil receiver. After progressInterval, its error wraps link.ErrHostNotReady.
+// After waitDeadline it wraps link.ErrResumptionFailed, for which a proxy restores a current archive.
 func (o *orphanedSlot) waitUntilSaved(ctx context.Context) error {
 	if o == nil {
 		return nil
@@ -172,7 +173,7 @@ func (o *orphanedSlot) waitUntilSaved(ctx context.Context) error {
 	case <-time.After(progressInterval):
 	}
 	if time.Now().After(o.waitDeadline) {
-		return fmt.Errorf("the slot has not been saved within %s after the crash of its host", orphanWaitTimeout)
+		return fmt.Errorf("%w: it has not been saved within %s after the crash of its host", link.ErrResumptionFailed, orphanWaitTimeout)
 	}
 	return fmt.Errorf("the slot is being saved after the crash of its host: %w", link.ErrHostNotReady)
 }
