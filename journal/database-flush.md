@@ -33,8 +33,8 @@ The first two snapshots in a row that would leave a database down fail instead. 
 | A server's late start, stop or flush | 192 MiB |
 | A restore, until its servers run | The slot's own again, and 384 MiB |
 
-No quota is below the current use, and none depends on it otherwise. A reserve relative to the use would let a program raise its quota at each snapshot, until no restore could hold it. A flush gets the reserve only if no other program runs, since that could fill it during the checkpoint.
+No quota is below the current use. After a reserve or a restore, a database keeps 2 MiB free, within the 192 MiB. The first version left none: the test of all states passed, but on a cluster a PostgreSQL that had started late refused each login after its restore, because it writes a catalog cache at the first. A whole reserve relative to the use would let a program raise its quota at each snapshot, until no restore could hold it. A flush gets the reserve only if no other program runs, since that could fill it during the checkpoint.
 
 ## Evidence
 
-`TestEachWayOfSavingKeepsTheFilesOfEachSlot` runs ten states through a snapshot with and without a session, a suspension, a shutdown, a crash, and the conversion of a saved slot. It takes 13 s with 12 parallel tests on a 32-core AMD EPYC VM.
+`TestEachWayOfSavingKeepsTheFilesOfEachSlot` runs eleven states through a snapshot with and without a session, a suspension, a shutdown, a crash, and the conversion of a saved slot. It takes 13 s with 12 parallel tests on a 32-core AMD EPYC VM.

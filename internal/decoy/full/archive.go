@@ -300,7 +300,7 @@ func (s *sandboxService) resumeSlot(ctx context.Context, slot *sandboxSlot, bind
 		}
 	}
 	header.applyUsage(slot.sandbox)
-	slot.sandbox.ApplyDiskQuota(ctx)
+	slot.sandbox.ApplyDiskQuota(ctx, slices.ContainsFunc(slot.listServices(), func(service *slotService) bool { return databaseDaemons[service.protocolName] != nil }))
 	s.setDestination(slot, binding)
 	slot.publishRecording()
 	if err := slot.sandbox.SetKernelState(ctx, header.Kernel); err != nil || !header.IsShutDown {

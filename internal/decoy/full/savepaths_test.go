@@ -132,7 +132,7 @@ func holdLock(statements string) string {
 	return `setsid mariadb -e "` + statements + `; \! touch /tmp/locked; sleep 999" scratch &>/dev/null & until [ -e /tmp/locked ]; do sleep 0.01; done`
 }
 
-// Each slot comes from the pool of its database, and so has that template as a layer.
+// A slot from the pool of its database has that template as a layer.
 func TestEachWayOfSavingKeepsTheFilesOfEachSlot(t *testing.T) {
 	requireHostRoot(t)
 	t.Parallel()
@@ -142,6 +142,8 @@ func TestEachWayOfSavingKeepsTheFilesOfEachSlot(t *testing.T) {
 		protocolName, statements, command string
 		// downPath is the key of savePaths after which the database must stay down. Its first snapshot is that beside a session.
 		downPath string
+		// isStartedLate takes the slot from the pool of shells.
+		isStartedLate bool
 		// isLiveServerBroken is set if the command leaves a server that serves no login.
 		isLiveServerBroken bool
 	}{
@@ -149,6 +151,7 @@ func TestEachWayOfSavingKeepsTheFilesOfEachSlot(t *testing.T) {
 		"full PostgreSQL":           {protocolName: postgres.Name, statements: asynchronousInsert, command: fillBlocks},
 		"full with unlogged table":  {protocolName: postgres.Name, statements: "CREATE UNLOGGED TABLE t AS SELECT 7", command: fillBlocks, downPath: "first snapshot"},
 		"PostgreSQL without inodes": {protocolName: postgres.Name, statements: asynchronousInsert, command: fillInodes},
+		"full after a late start":   {protocolName: postgres.Name, statements: asynchronousInsert, command: fillBlocks, isStartedLate: true},
 		"no shared memory":          {protocolName: postgres.Name, statements: asynchronousInsert, command: "rm -rf /dev/shm/*", isLiveServerBroken: true},
 		"moved PostgreSQL": {
 			protocolName: postgres.Name, command: "systemctl stop postgresql; mv /var/lib/postgresql /root/moved", downPath: allPaths, isLiveServerBroken: true,
@@ -165,6 +168,9 @@ func TestEachWayOfSavingKeepsTheFilesOfEachSlot(t *testing.T) {
 			t.Run(name+", "+pathName, func(t *testing.T) {
 				t.Parallel()
 				v := &serverVisit{t: t, machine: machine, binding: newPersonaBinding(state.protocolName, defaultUsers[state.protocolName])}
+				if state.isStartedLate {
+					v.binding = newPersonaBinding("ssh", "root")
+				}
 				v.slot = acquireSlot(t, machine, v.binding)
 				v.expectOutput("echo kept >/root/note; head -c 1M /dev/zero >/root/data", "^$")
 				if state.statements != "" {

@@ -24,20 +24,22 @@ type diskReserve struct {
 }
 
 // GrantDiskReserve raises the quota for the start, flush or stop of a server, until the result is called.
-// The files that were written meanwhile remain, also if they exceed the quota.
+// The files that were written meanwhile remain, also if they exceed the quota, and the server keeps a little free space.
 func (s *Sandbox) GrantDiskReserve(ctx context.Context) (endGrant func()) {
-	s.updateDiskQuota(ctx, 1)
-	return func() { s.updateDiskQuota(ctx, -1) }
+	s.updateDiskQuota(ctx, 1, true)
+	return func() { s.updateDiskQuota(ctx, -1, true) }
 }
 
 // ApplyDiskQuota ends the larger quota with which Restore returns. It follows SetHiddenUsage.
-func (s *Sandbox) ApplyDiskQuota(ctx context.Context) { s.updateDiskQuota(ctx, 0) }
+func (s *Sandbox) ApplyDiskQuota(ctx context.Context, hasDatabase bool) {
+	s.updateDiskQuota(ctx, 0, hasDatabase)
+}
 
 // updateDiskQuota only logs an error, after which the previous bound still applies.
-func (s *Sandbox) updateDiskQuota(ctx context.Context, addedGrantCount int) {
+func (s *Sandbox) updateDiskQuota(ctx context.Context, addedGrantCount int, leavesFreeSpace bool) {
 	s.reserve.mutex.Lock()
 	defer s.reserve.mutex.Unlock()
-	request := &control.SetDiskQuota{ExtraBytes: control.DiskReserveBytes, ExtraInodeCount: control.DiskReserveInodeCount}
+	request := &control.SetDiskQuota{ExtraBytes: control.DiskReserveBytes, ExtraInodeCount: control.DiskReserveInodeCount, LeavesFreeSpace: leavesFreeSpace}
 	if s.reserve.grantCount += addedGrantCount; s.reserve.grantCount == 0 {
 		hidden, pageSize := s.GetHiddenUsage(), int64(os.Getpagesize())
 		request.ExtraBytes = uint64(min(max(hidden.BlockCount, 0), maxHiddenBytes/pageSize) * pageSize)

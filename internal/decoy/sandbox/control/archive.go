@@ -79,8 +79,12 @@ const (
 )
 
 // SetDiskQuota limits the root file system to Limits.DiskBytes and its inodes plus these amounts, or else to its current use.
-type SetDiskQuota struct{ ExtraBytes, ExtraInodeCount uint64 }
+type SetDiskQuota struct {
+	ExtraBytes, ExtraInodeCount uint64
+	// LeavesFreeSpace raises the limit to a little above the current use, within the reserve.
+	LeavesFreeSpace bool
+}
 
 func (r *SetDiskQuota) listFields() (requestCode, []any) {
-	return codeSetDiskQuota, []any{&r.ExtraBytes, &r.ExtraInodeCount}
+	return codeSetDiskQuota, []any{&r.ExtraBytes, &r.ExtraInodeCount, &r.LeavesFreeSpace}
 }

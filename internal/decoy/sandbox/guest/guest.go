@@ -105,7 +105,7 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 	case *control.Snapshot:
 		err = g.writeArchive(descriptors[0], archiveWriter{showsReboot: true, mergedDirectory: request.MergedDirectory})
 	case *control.SetDiskQuota:
-		err = g.setDiskQuota(request.ExtraBytes, request.ExtraInodeCount)
+		err = g.setDiskQuota(*request)
 	case *control.CheckIdle:
 		err = g.checkIdle()
 	case *control.SetRecovery:

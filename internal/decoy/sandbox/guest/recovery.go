@@ -50,7 +50,7 @@ func (g *guest) waitForNextMachine() bool {
 	// A machine that has closed the socket itself, after a timeout, then sees an exit.
 	unix.Close(g.exitPipe)
 	g.exitPipe = -1
-	_ = g.setDiskQuota(control.DiskReserveBytes, control.DiskReserveInodeCount) // Only a full disk needs it.
+	_ = g.setDiskQuota(control.SetDiskQuota{ExtraBytes: control.DiskReserveBytes, ExtraInodeCount: control.DiskReserveInodeCount}) // Only a full disk needs it.
 	if len(recovery.dump.Arguments) > 0 && !g.isShutDown {
 		g.runDump(recovery.dump, recovery.dumpTimeout)
 	}
