@@ -137,6 +137,7 @@ func runAgent(command *cobra.Command, process roleProcess, decoyThread *namespac
 		return err
 	}
 	defer sink.Close()
+	process.monitor.AddReadinessCheck(server.CheckHostDisks)
 	server.RegisterMetrics(process.monitor)
 	server.Serve(command.Context(), netio.WrapListener(listener), localListener, process.credentials.ServerConfig(pki.RoleProxy, pki.RoleOperator))
 	return nil

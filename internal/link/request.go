@@ -129,6 +129,8 @@ type Utilization struct {
 	CanShutDown bool `json:"shuts_down,omitempty"`
 	// AcceptsReturnTTL is set if the host accepts FrameReturnTTL.
 	AcceptsReturnTTL bool `json:"accepts_return_ttl,omitempty"`
+	// DiskFailure says why the host cannot save slots.
+	DiskFailure string `json:"disk_failure,omitempty"`
 }
 
 // Refresh is what a machine lacks after it has been reverted to a snapshot.

@@ -68,15 +68,6 @@ func parseBlobName(fileName string) (name blobName, err error) {
 	return name, errors.Join(errs[:]...)
 }
 
-// probeWrite returns the error that a new blob would have.
-func (d blobDirectory) probeWrite() error {
-	path := filepath.Join(string(d), "probe")
-	if err := atomicfile.Write(path, []byte{'\n'}, 0o600); err != nil {
-		return err
-	}
-	return os.Remove(path)
-}
-
 // listFiles returns the size of each blob.
 func (d blobDirectory) listFiles() (map[blobName]int64, error) {
 	files, err := os.ReadDir(string(d))

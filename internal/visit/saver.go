@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"decoysplice/internal/base/atomicfile"
 	"decoysplice/internal/base/backoff"
 	"decoysplice/internal/base/filelock"
 	"decoysplice/internal/base/sleep"
@@ -110,7 +111,7 @@ func (s *saver) replaceDatabase() (err error) {
 	}
 	if err == nil {
 		// The directory is not created again, or an unmounted disk would be replaced by its mount point.
-		err = s.disk.probeWrite()
+		err = atomicfile.ProbeDirectory(string(s.disk))
 	}
 	if err == nil && s.identity == "" {
 		s.identity, err = renewIdentity(s.path + identitySuffix)

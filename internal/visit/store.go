@@ -13,7 +13,6 @@ import (
 
 	"decoysplice/internal/base/atomicfile"
 	"decoysplice/internal/base/filelock"
-	"decoysplice/internal/cluster/monitor"
 )
 
 const (
@@ -59,21 +58,15 @@ func (d *Directory) OpenStore(nodeDirectory string) (closeStore func()) {
 	}
 }
 
-// CheckStore returns why the owner's files cannot be read or written.
+// CheckStore returns why the owner's files cannot be read or written, or soon cannot.
 func (d *Directory) CheckStore() error {
 	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.checkStoreLocked()
-}
-
-// RegisterReadinessCheck makes CheckStore decide on the readiness of a node while isOwner reports true.
-func (d *Directory) RegisterReadinessCheck(registry *monitor.Monitor, isOwner func() bool) {
-	registry.AddReadinessCheck(func() error {
-		if !isOwner() {
-			return nil
-		}
-		return d.CheckStore()
-	})
+	err, disk := d.checkStoreLocked(), d.disk
+	d.mutex.Unlock()
+	if path, isOnDisk := disk.(blobDirectory); err == nil && isOnDisk {
+		return atomicfile.CheckSpace(string(path), logReserve)
+	}
+	return err
 }
 
 func (d *Directory) checkStoreLocked() error {

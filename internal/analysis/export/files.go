@@ -49,7 +49,7 @@ func SaveFiles(ctx context.Context, outputDirectory string, session view.Session
 			}
 			delete(pending, described.Number)
 			defer os.Remove(current.file.Name())
-			saveErr = cmp.Or(saveErr, current.buffer.Flush(), current.file.Chmod(sampleMode), current.file.Close())
+			saveErr = cmp.Or(saveErr, current.buffer.Flush(), current.file.Chmod(sampleMode), current.file.Sync(), current.file.Close())
 			if saveErr == nil && (onlyHash == "" || onlyHash == described.SHA256) {
 				if saveErr = os.Rename(current.file.Name(), filepath.Join(outputDirectory, described.SHA256)); saveErr == nil {
 					saved = append(saved, session.NameFile(described))

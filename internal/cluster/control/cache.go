@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 
 	"decoysplice/internal/base/atomicfile"
@@ -34,6 +35,22 @@ func saveState(path string, state State) error {
 		return err
 	}
 	return atomicfile.Write(path, content, 0o600)
+}
+
+func (m *Member) cacheState(state State) {
+	err := saveState(m.cachePath, state)
+	if err != nil && m.checkCache() == nil {
+		slog.Warn("cannot cache the cluster state", "path", m.cachePath, "error", err)
+	}
+	m.cacheErr.Store(&err)
+}
+
+// checkCache returns an error while a restart would find earlier settings and revocations.
+func (m *Member) checkCache() error {
+	if err := m.cacheErr.Load(); err != nil && *err != nil {
+		return fmt.Errorf("the cluster state is not cached: %w", *err)
+	}
+	return nil
 }
 
 // restoreState returns the cached state, or fallback if there is no valid one.

@@ -52,6 +52,8 @@ type Member struct {
 	local     *config.Deployment
 	state     atomic.Pointer[State]
 	rejection atomic.Pointer[Report]
+	// cacheErr is the result of the latest attempt to cache the state.
+	cacheErr atomic.Pointer[error]
 	// refusal says why the last offered settings were not taken. Only pollOnce uses it.
 	refusal string
 	// identityDigest is Report.IdentityDigest.
@@ -154,6 +156,9 @@ func (m *Member) followControllers(ctx context.Context, client *Client) {
 
 func (m *Member) pollOnce(ctx context.Context, client *Client) error {
 	current := m.GetState()
+	if m.checkCache() != nil {
+		m.cacheState(current)
+	}
 	report := current.getReport()
 	report.Failure, report.Address, report.Machine = cmp.Or(m.refusal, m.getFailure(current)), m.node.Address, m.node.Machine
 	report.IdentityDigest, report.IdentityConflict = m.identityDigest, m.GetIdentityConflict()
@@ -179,9 +184,7 @@ func (m *Member) pollOnce(ctx context.Context, client *Client) error {
 		next.accepted = new(current.Settings)
 	}
 	// A full disk must not keep a node on old rules.
-	if err := saveState(m.cachePath, next); err != nil {
-		slog.Warn("cannot cache the cluster state", "path", m.cachePath, "error", err)
-	}
+	m.cacheState(next)
 	client.controllers = config.MergeControllers(next.Deployment.Controllers, m.local.Controllers)
 
 	m.mutex.Lock()

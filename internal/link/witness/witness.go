@@ -41,9 +41,8 @@ func Start(ctx context.Context, mux *http.ServeMux, node config.Node, member *co
 		directory.SetEpoch(state.GetOwnersEpoch())
 		directory.SetLimits(state.Deployment.VisitStorage)
 	})
-	isWitness := func() bool { return member.GetState().Deployment.IsWitness(node.Name) }
-	directory.RegisterMetrics(metrics, isWitness)
-	directory.RegisterReadinessCheck(metrics, isWitness)
+	directory.RegisterMetrics(metrics, func() bool { return member.GetState().Deployment.IsWitness(node.Name) })
+	metrics.AddReadinessCheck(directory.CheckStore)
 	closeStore = directory.OpenStore(node.Directory)
 	Handle(ctx, mux, directory)
 	return closeStore

@@ -49,6 +49,7 @@ type hostState struct {
 	cpuPercent        int
 	hasSpareResources bool
 	pressure          link.Pressure
+	diskFailure       string
 	canSuspend        bool
 	canShutDown       bool
 	suspendedSlots    map[uint64]*slot // by id

@@ -2,6 +2,8 @@ package agent
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"reflect"
 	"time"
 
@@ -51,8 +53,20 @@ func (l *leaseTable) setUtilization(host *hostState, reported link.Utilization) 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	host.cpuPercent, host.hasSpareResources = min(max(reported.CPUPercent, 0), 100), reported.HasSpareResources
-	host.pressure = reported.Pressure
+	host.pressure, host.diskFailure = reported.Pressure, reported.DiskFailure
 	host.canSuspend, host.canShutDown = reported.CanSuspend && !host.IsSingleSlot(), reported.CanShutDown
+}
+
+// CheckHostDisks returns the failures that the hosts report for the directories of their saved slots.
+func (a *Agent) CheckHostDisks() (err error) {
+	a.table.mutex.Lock()
+	defer a.table.mutex.Unlock()
+	for _, host := range a.table.hosts {
+		if host.diskFailure != "" {
+			err = errors.Join(err, fmt.Errorf("decoy host %s cannot save slots: %.200q", host.Name, host.diskFailure))
+		}
+	}
+	return err
 }
 
 func (d *decoyState) getLoadLocked() link.Load {

@@ -92,12 +92,11 @@ func (c *controller) run(ctx context.Context, metrics *monitor.Monitor) error {
 	mux := http.NewServeMux()
 	c.visits = visit.NewDirectory(deployment.ReturnTTL)
 	defer c.visits.OpenStore(node.Directory)()
-	isWitness := func() bool {
+	c.visits.RegisterMetrics(metrics, func() bool {
 		current := c.store.Load()
 		return current != nil && current.getSnapshot().deployment.IsWitness(node.Name)
-	}
-	c.visits.RegisterMetrics(metrics, isWitness)
-	c.visits.RegisterReadinessCheck(metrics, isWitness)
+	})
+	metrics.AddReadinessCheck(c.visits.CheckStore)
 	witness.Handle(ctx, mux, c.visits)
 	requestAdmission.Handle(mux, c.admitPeer)
 	getDiskState.Handle(mux, c.readDiskState)

@@ -185,6 +185,23 @@ func TestControllerWithEmptyOrOldDiskCatchesUp(t *testing.T) {
 	}
 }
 
+func TestNodeCachesItsSettingsOnceItsDiskWorks(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, string(config.ExampleFile))
+	node, _ := c.deployment.FindNode("switch-1")
+	cachePath := filepath.Join(node.Directory, control.CacheFileName)
+	testenv.RequireNoError(t, os.MkdirAll(cachePath, 0o700)) // No file can replace it.
+	expected := c.applyRules("first")
+	c.waitForRules(c.joinNode("switch-1"), expected)
+	testenv.RequireNoError(t, os.Remove(cachePath))
+	testenv.WaitUntil(t, "the cache exists", func() bool {
+		_, err := os.Stat(cachePath)
+		return err == nil
+	})
+	c.stopControllers()
+	c.waitForRules(c.joinNode("switch-1"), expected)
+}
+
 func TestNodesOutliveAllControllersAndTheirDisks(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, string(config.ExampleFile))

@@ -54,6 +54,8 @@ type Host struct {
 	retainedSlots sync.Map
 	// returnTTL is the time.Duration of the latest link.FrameReturnTTL.
 	returnTTL atomic.Int64
+	// diskFailure is nil while the store can be written.
+	diskFailure atomic.Pointer[string]
 	// store is nil if the host suspends no slot. savedSlots holds its archives from New until Serve, and orphans its running sandboxes.
 	store             *slotStore
 	savedSlots        map[string]archiveHeader
@@ -187,6 +189,7 @@ func (h *Host) Serve(stopped context.Context, listener net.Listener) {
 	h.retainSavedSlots(&workers)
 	h.retainOrphans(ctx, &workers)
 	workers.Go(func() { h.watchdog.checkSessions(ctx) })
+	workers.Go(func() { h.probeDisk(ctx) })
 	link.Serve(ctx, listener, func(ctx context.Context, control *link.Control) link.Handler {
 		handler := &agentHandler{ctx: ctx, host: h, control: control, workers: &workers}
 		h.incarnations.addIncarnation(ctx, control)
