@@ -121,7 +121,12 @@ func newConfigApplyCommand() *cobra.Command {
 		change := control.Change{Inventory: cluster.deployment.Source, Files: files, Revocations: cluster.credentials.ListRevocations()}
 		previous, parseErr := status.Settings.ParseInventory(cluster.deployment.Path)
 		if parseErr == nil {
-			if err := cluster.checkRemovedCaptures(command.Context(), previous); err != nil {
+			if err := errors.Join(cluster.checkRemovedCaptures(command.Context(), previous), cluster.checkRemovedProxies(command.Context(), previous)); err != nil {
+				return err
+			}
+			release, err := cluster.fenceRemovedMachines(command.Context(), previous)
+			defer release()
+			if err != nil {
 				return err
 			}
 			change.UnusedOwners = cluster.listUnusedOwners(command.Context(), previous)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"go.yaml.in/yaml/v4"
@@ -44,16 +45,17 @@ func (c *cluster) writeDeploymentFiles(t testing.TB, files deploymentFiles) {
 	testenv.RequireNoError(t, files.persona.Save(filepath.Join(c.Directory, lab.PersonaFileName)))
 }
 
-// tryChange returns the output of `config apply`. It restores the files if that fails.
+// tryChange returns the output of `config apply`. It restores the files after a refusal.
 func (c *cluster) tryChange(t testing.TB, change func(deploymentFiles)) (output string, isAccepted bool) {
 	previous, next := c.readDeploymentFiles(t), c.readDeploymentFiles(t)
 	change(next)
 	c.writeDeploymentFiles(t, next)
 	printed, err := exec.CommandContext(t.Context(), c.Binary, "config", "apply", "--dir", c.Directory).CombinedOutput()
-	if err != nil {
+	// The command also fails if a node that the change removes does not confirm it.
+	if isAccepted = err == nil || strings.Contains(string(printed), " is stored, but "); !isAccepted {
 		c.writeDeploymentFiles(t, previous)
 	}
-	return string(printed), err == nil
+	return string(printed), isAccepted
 }
 
 func (c *cluster) applyChange(t testing.TB, change func(deploymentFiles)) {

@@ -15,6 +15,27 @@ func (h DecoyHost) IsEquivalent(other DecoyHost) bool {
 	return h.Name == other.Name && reflect.DeepEqual(h.buildCanonicalForm(), other.buildCanonicalForm())
 }
 
+// HasSameLink reports whether both are bundled hosts that an agent reaches in the same way.
+func (h DecoyHost) HasSameLink(other DecoyHost) bool {
+	return h.Name == other.Name && h.Interface == other.Interface && h.Address == other.Address && h.Port == other.Port &&
+		h.External == nil && other.External == nil && h.IsVM() == other.IsVM()
+}
+
+// ListRemovedMachines returns the full machines of earlier, an agent of a previous inventory, whose slots d ends.
+func (d *Deployment) ListRemovedMachines(earlier Agent) (names []string) {
+	agent, _ := Find(d.Agents, earlier.Name) // A removed one has no host.
+	for _, host := range earlier.Hosts {
+		index := slices.IndexFunc(agent.Hosts, func(next DecoyHost) bool { return host.HasSameLink(next) || host.IsEquivalent(next) })
+		for _, member := range host.Decoys {
+			isSame := func(next Decoy) bool { return next.Name == member.Name && next.Tier == member.Tier }
+			if member.Tier == protocol.Full && (index < 0 || !slices.ContainsFunc(agent.Hosts[index].Decoys, isSame)) {
+				names = append(names, member.Name)
+			}
+		}
+	}
+	return names
+}
+
 // buildCanonicalForm returns a copy with explicit defaults, sorted lists and nil for empty ones.
 func (h DecoyHost) buildCanonicalForm() DecoyHost {
 	if h.IsVM() {

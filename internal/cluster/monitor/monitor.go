@@ -7,6 +7,7 @@ package monitor
 
 import (
 	"errors"
+	"net/http"
 	"sync"
 	"sync/atomic"
 
@@ -21,6 +22,8 @@ const namePrefix = "decoysplice_"
 // Monitor holds the metrics and the readiness check of one node. Its methods take
 // metric names without the prefix "decoysplice_".
 type Monitor struct {
+	// Calls takes the operator's calls of a node that has no other HTTP port.
+	Calls          *http.ServeMux
 	registry       *prometheus.Registry
 	readinessCheck atomic.Pointer[func() error]
 	// mutex guards addedChecks.
@@ -30,7 +33,7 @@ type Monitor struct {
 
 // New returns a monitor with the metrics of the process. It is not ready.
 func New() *Monitor {
-	m := &Monitor{registry: prometheus.NewRegistry()}
+	m := &Monitor{Calls: http.NewServeMux(), registry: prometheus.NewRegistry()}
 	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	m.SetReadinessCheck(func() error { return errors.New("the node is starting") })
 	m.AddFlag("ready", "1 if the node can do its role's work.", func() bool { return m.checkReadiness() == nil })

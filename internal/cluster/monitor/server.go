@@ -33,6 +33,7 @@ func (m *Monitor) Serve(ctx context.Context, listener net.Listener, credentials 
 		return values
 	})
 	mux := http.NewServeMux()
+	mux.Handle("POST /v1/", m.Calls)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{}))
 	mux.Handle("GET /healthz", handleCheck(func() error { return nil }))
 	mux.Handle("GET /readyz", handleCheck(m.checkReadiness))

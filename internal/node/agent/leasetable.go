@@ -54,6 +54,8 @@ type decoyState struct {
 	suspendedCount int
 	// restoreCount counts the leases with link.TransferRestore.
 	restoreCount int
+	// fenceEndTime is set by FenceMachines.
+	fenceEndTime time.Time
 }
 
 type slotState int
@@ -135,11 +137,13 @@ func (l *leaseTable) grantLease(ctx context.Context, request link.OpenRequest) (
 		return nil, slotErr
 	case member == nil:
 		return nil, fmt.Errorf("unknown decoy %q", request.Decoy)
-	case !member.host.ServesProtocol(member.Decoy, request.Binding.Protocol):
+	case request.Returning && request.Transfer == "" && member.lacksProtocolLocked(request.Binding.Protocol):
+		return nil, visit.ErrSlotGone // Another host can restore the visit's archive.
+	case !request.Returning && !member.host.ServesProtocol(member.Decoy, request.Binding.Protocol):
 		return nil, fmt.Errorf("protocol %q is not served", request.Binding.Protocol)
 	case !member.host.contained:
 		return nil, fmt.Errorf("containment of host %s is not confirmed: %w", member.host.Name, link.ErrHostNotReady)
-	case !member.host.isAvailableLocked():
+	case !member.host.isAvailableLocked(), member.isFencedLocked():
 		return nil, fmt.Errorf("%s: %w", member.host.Name, link.ErrHostNotReady)
 	}
 	if request.Transfer == link.TransferRestore {

@@ -56,6 +56,7 @@ func (a *Agent) RegisterMetrics(m *monitor.Monitor) {
 	a.visits.RegisterMetrics(m, func() bool { return true })
 	m.AddReadinessCheck(a.visits.CheckStore)
 	m.SetReadinessCheck(l.checkHosts)
+	FenceMachines.Handle(m.Calls, l.fenceMachines)
 }
 
 // hasUnknownSlotsLocked is also true for a host that has exited, since its disk may have slots.

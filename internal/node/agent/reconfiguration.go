@@ -9,15 +9,10 @@ import (
 	"decoysplice/internal/cluster/config"
 )
 
-func (h *hostState) hasSameLink(settings config.DecoyHost) bool {
-	return h.Name == settings.Name && h.Interface == settings.Interface && h.Address == settings.Address && h.Port == settings.Port &&
-		h.External == nil && settings.External == nil && h.IsVM() == settings.IsVM()
-}
-
 // acceptsSettings reports whether applySettingsLocked suffices. A bundled host that the
 // agent has not started reads its own settings when its operator restarts it.
 func (h *hostState) acceptsSettings(settings config.DecoyHost) bool {
-	return h.IsEquivalent(settings) || h.keepsSlots() && h.hasSameLink(settings)
+	return h.IsEquivalent(settings) || h.keepsSlots() && h.HasSameLink(settings)
 }
 
 // applySettingsLocked ends only the slots of the decoys that host loses.
@@ -43,7 +38,7 @@ func (l *leaseTable) applySettingsLocked(host *hostState, settings config.DecoyH
 // deferReplacement reports whether host, a virtual machine that needs a reset for settings,
 // first drains. The caller holds inventoryMutex.
 func (a *Agent) deferReplacement(host *hostState, settings config.DecoyHost) (isDeferred bool) {
-	if !host.hasSameLink(settings) {
+	if !host.HasSameLink(settings) {
 		return false
 	}
 	if host.replacementDelay != nil {
@@ -87,6 +82,11 @@ func (d *decoyState) isRunningLocked() bool {
 	return d.host.runningDecoys == nil || d.host.runningDecoys[d.Name].Tier == d.Tier
 }
 
+// lacksProtocolLocked goes by the host's report. A protocol that the inventory has removed works until the host's restart.
+func (d *decoyState) lacksProtocolLocked(protocolName string) bool {
+	return d.host.runningDecoys != nil && !slices.Contains(d.host.runningDecoys[d.Name].Protocols, protocolName)
+}
+
 // checkDecoysLocked reports a decoy, or a protocol of one, that only a restart of the host adds.
 func (h *hostState) checkDecoysLocked() error {
 	for _, member := range h.decoys {
@@ -94,7 +94,7 @@ func (h *hostState) checkDecoysLocked() error {
 			return fmt.Errorf("decoy host %s does not run the %s decoy %s: restart it with the current deployment file", h.Name, member.Tier, member.Name)
 		}
 		for _, name := range member.Protocols {
-			if h.runningDecoys != nil && !slices.Contains(h.runningDecoys[member.Name].Protocols, name) {
+			if member.lacksProtocolLocked(name) {
 				return fmt.Errorf("decoy host %s does not serve %s on the decoy %s: restart it with the current deployment file", h.Name, name, member.Name)
 			}
 		}

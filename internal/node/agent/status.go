@@ -41,7 +41,7 @@ func (l *leaseTable) buildStatus() (link.Status, <-chan struct{}) {
 	defer l.mutex.Unlock()
 	status := link.Status{Loads: make(map[string]link.Load, len(l.decoys))}
 	for name, member := range l.decoys {
-		if member.host.isAvailableLocked() && member.isRunningLocked() {
+		if member.host.isAvailableLocked() && member.isRunningLocked() && !member.isFencedLocked() {
 			status.Loads[name] = member.getLoadLocked()
 		}
 	}
