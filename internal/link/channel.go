@@ -54,8 +54,8 @@ type channel struct {
 	queue     []Frame
 	readIndex int
 	readCount uint32
-	// keptSequence, if not nil, is the first frame that the peer must keep.
-	keptSequence *uint32
+	// kept is nil unless the peer must keep frames that were read.
+	kept *keptFrames
 	// outOfOrder holds the frames that follow a gap, by sequence number.
 	outOfOrder map[uint32]Frame
 	// unreadCost covers queue and outOfOrder.
@@ -156,18 +156,24 @@ func (c *channel) readFrameLocked() (Frame, error) {
 	if 2*c.readIndex >= len(c.queue) {
 		c.queue, c.readIndex = slices.Delete(c.queue, 0, c.readIndex), 0
 	}
-	c.readCount++
+	if c.readCount++; c.kept != nil {
+		c.kept.addFrame(computeCost(frame))
+	}
 	c.unreadCost -= computeCost(frame)
 	c.unreportedCost += computeCost(frame)
 	c.unreportedCount++
 	// The header of any other frame makes this one unnecessary.
 	isUrgent := c.unreportedCost >= windowSize/2
 	if c.err == nil && (isUrgent || c.unreportedCount >= unreportedCountLimit) {
-		acknowledgement := c.buildFrameLocked(Frame{Type: frameAcknowledge}, 0)
-		acknowledgement.laneIndex, acknowledgement.isDeferred = c.replyLane, !isUrgent
-		c.getPathLocked().sendFrame(acknowledgement)
+		c.acknowledgeLocked(!isUrgent)
 	}
 	return frame, nil
+}
+
+func (c *channel) acknowledgeLocked(isDeferred bool) {
+	acknowledgement := c.buildFrameLocked(Frame{Type: frameAcknowledge}, 0)
+	acknowledgement.laneIndex, acknowledgement.isDeferred = c.replyLane, isDeferred
+	c.getPathLocked().sendFrame(acknowledgement)
 }
 
 func (c *channel) hasBufferedMessage() bool {
@@ -184,8 +190,8 @@ func (c *channel) getPathLocked() *connection {
 func (c *channel) buildFrameLocked(frame Frame, sequence uint32) laneFrame {
 	built := laneFrame{Frame: frame, channelHeader: channelHeader{id: c.id, epoch: c.epoch, sequence: sequence, readCount: c.readCount, releasedCount: c.readCount}}
 	built.isClaimed = c.isClaiming
-	if c.keptSequence != nil {
-		built.releasedCount = *c.keptSequence
+	if c.kept != nil {
+		built.releasedCount, built.readCount = c.kept.firstSequence, c.readCount-uint32(c.kept.countExcess())
 	}
 	switch {
 	case frame.Type != frameMessage:

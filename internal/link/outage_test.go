@@ -185,3 +185,37 @@ func TestTakeoverFromACheckpointFencesTheOwner(t *testing.T) {
 		p.server.waitUntilIdle(t)
 	})
 }
+
+// The owner reads more than the decoy keeps of read messages, and has not committed any of it.
+func TestTakeoverGetsAllOutputSinceTheCheckpoint(t *testing.T) {
+	runOnEachPath(t, func(t *testing.T, p *testPath) {
+		const messageCount = 2
+		large := protocol.Message{Data: make([]byte, 600<<10)}
+		echoMessages := func(leg *Leg, writeCount, readCount int) {
+			for index := range readCount {
+				if index < writeCount {
+					testenv.RequireNoError(t, leg.Write(large))
+				}
+				if output, err := leg.Read(); err != nil || len(output.Data) != len(large.Data) {
+					t.Fatalf("output %d has %d bytes and the error %v, expected %d bytes", index, len(output.Data), err, len(large.Data))
+				}
+			}
+		}
+		request := OpenRequest{Binding: protocol.Binding{SessionID: "taken"}}
+		fenced := openLeg(t, p.startClient(t), request)
+		defer fenced.Close()
+		fenced.KeepOutputFrom(0)
+		echoMessages(fenced, messageCount, messageCount)
+		// The second write returns once the decoy has read the first, whose header reports the reads.
+		testenv.RequireNoError(t, errors.Join(fenced.Write(large), fenced.Write(large)))
+
+		request.Epoch = 2
+		leg, err := p.startClient(t).Resume(t.Context(), request, Position{})
+		testenv.RequireNoError(t, err)
+		defer leg.Close()
+		leg.KeepOutputFrom(0)
+		echoMessages(leg, 0, messageCount)
+		leg.KeepOutputFrom(messageCount) // It opens the decoy's window again.
+		echoMessages(leg, 0, 1)
+	})
+}

@@ -1,6 +1,9 @@
 package link
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 const (
 	// windowSize is the cost of unread frames from which a sender blocks.
@@ -73,4 +76,35 @@ func (b *sendBuffer) moveReadCount(readCount uint32) bool {
 	b.readCount, b.keptCost, b.unreadCost = b.firstSequence, 0, b.keptCost+b.unreadCost
 	b.applyCounts(readCount, b.firstSequence)
 	return true
+}
+
+// keptFrames is the reader's account of the frames that it has read, and that its peer must keep for a later owner.
+type keptFrames struct {
+	firstSequence uint32
+	// costs ends with the last frame that was read, and totalCost is its sum.
+	costs     []int
+	totalCost int
+}
+
+func (k *keptFrames) addFrame(cost int) {
+	k.costs, k.totalCost = append(k.costs, cost), k.totalCost+cost
+}
+
+// releaseFrames forgets those before sequence. readCount follows the last one that was read.
+func (k *keptFrames) releaseFrames(sequence, readCount uint32) {
+	k.firstSequence = sequence
+	count := 0
+	for ; count < len(k.costs) && isBefore(readCount-uint32(len(k.costs)-count), sequence); count++ {
+		k.totalCost -= k.costs[count]
+	}
+	k.costs = slices.Delete(k.costs, 0, count)
+}
+
+// countExcess returns the number of last frames that are not reported as read, since the peer would drop
+// earlier ones at keptCostLimit. It keeps unread frames whatever their cost, and they close its window.
+func (k *keptFrames) countExcess() (count int) {
+	for cost := k.totalCost; cost > keptCostLimit; count++ {
+		cost -= k.costs[len(k.costs)-1-count]
+	}
+	return count
 }

@@ -69,13 +69,18 @@ func (l *Leg) GetReadInputCount() int {
 	return int(l.sent.readCount - 1)
 }
 
-// KeepOutputFrom makes the decoy keep its messages from index on, up to 1 MiB,
-// for an owner that resumes from a checkpoint. By default it keeps only the
-// unread ones.
+// KeepOutputFrom makes the decoy keep its messages from index on, for an owner that resumes from
+// a checkpoint. Beyond about 1.5 MiB, the decoy waits for a higher index. By default it keeps only the unread ones.
 func (l *Leg) KeepOutputFrom(index int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.keptSequence = new(uint32(index + 1))
+	if l.kept == nil {
+		l.kept = &keptFrames{}
+	}
+	excessCount := l.kept.countExcess()
+	if l.kept.releaseFrames(uint32(index+1), l.readCount); l.kept.countExcess() < excessCount && l.err == nil {
+		l.acknowledgeLocked(false)
+	}
 }
 
 // Suspend ends this client's use of the leg, without I/O. The session waits
