@@ -86,6 +86,9 @@ func (r *relay) joinConnections() (joined *splice.Splice, detachment *link.Detac
 	if !found {
 		return nil, nil, splice.ErrBusy
 	}
+	if r.socket.wireSize.Load() != inputSize { // Detach would fail, and the session keeps its checkpoint.
+		return nil, nil, gate.ErrUnconsumed
+	}
 	setup, err := r.buildDetachSetup()
 	if err != nil {
 		return nil, nil, err
