@@ -214,6 +214,9 @@ func (c *connection) reportVisitRefusal(cause error) {
 // resumeVisit replaces enterVisit for a session that another proxy began. That
 // proxy may have published another slot after the session's checkpoint.
 func (r *relay) resumeVisit() {
+	if r.isDormant.Load() && r.visit.member != nil {
+		r.visit.member.Fence(r.owner.epoch) // The former owner may have reserved the token of a new visit.
+	}
 	if !r.sharesMachine() {
 		return
 	}
