@@ -23,6 +23,12 @@ type Conn interface {
 	Close() error
 }
 
+// EndError is the result of a Read or Write by which an attacker-facing Conn ends its session
+// in the regular way. The output that was written before it still reaches the attacker.
+type EndError string
+
+func (e EndError) Error() string { return string(e) }
+
 // InputLocator is an attacker-facing Conn whose encrypted wire bytes the capture
 // log can decode to a data stream, so that an upload is stored once.
 type InputLocator interface {

@@ -18,6 +18,10 @@ const (
 	hangUpTimeout = 2 * time.Second
 	// orphanTimeout replaces it if a command that may write has outlived the connection.
 	orphanTimeout = 10 * time.Minute
+	// flushTimeout bounds the wait of a regular close for an attacker that reads slowly.
+	flushTimeout = 10 * time.Minute
+	// That wait polls at a quarter of its duration so far, within these bounds.
+	minFlushInterval, maxFlushInterval = time.Millisecond, 250 * time.Millisecond
 )
 
 // CloseCause classifies the end of a session.
@@ -37,6 +41,19 @@ func (m *Machine) IsClosed() bool { return m.closeReason != "" }
 
 // jobTrigger hands off a session that leaves a background job. A delta would lack its directory and environment.
 var jobTrigger = &rules.Trigger{Rule: rules.CauseBackgroundJob, HoldTimeout: rules.DefaultHoldTimeout}
+
+// closeAfterOutput is requestClose once the socket has sent all output, behind which a FIN would wait anyway.
+// A closed session cannot move, so its last reply would be lost with its proxy.
+func (cl *closer) closeAfterOutput(reason string) {
+	if cl.flushStartTime == 0 {
+		cl.flushStartTime = cl.now
+	}
+	if waitTime := cl.now - cl.flushStartTime; cl.closeReason == "" && waitTime < flushTimeout && cl.effects.HasUnsentOutput() {
+		cl.scheduleWakeup(cl.now + min(max(waitTime/4, minFlushInterval), maxFlushInterval))
+		return
+	}
+	cl.requestClose(reason)
+}
 
 // requestClose is beginClose after an attempt to move running jobs to a slot, where later connections see them.
 func (cl *closer) requestClose(reason string) {
@@ -104,10 +121,12 @@ func (cl *closer) advanceClose() {
 		if !cl.handoff.phase.isHolding() && cl.durableEpoch == cl.epoch {
 			cl.beginClose(cl.requestedClose)
 		}
+	case cl.endReason != "":
+		cl.closeAfterOutput(cl.endReason)
 	case cl.primary != nil && cl.primary.ended && cl.primary.getQueuedSize() == 0 && cl.undeliveredSize == 0:
-		cl.requestClose("decoy closed")
+		cl.closeAfterOutput("decoy closed")
 	case cl.inputs.halfClosed && (cl.isAnswered() && cl.inputs.size+cl.undeliveredSize == 0 && !cl.inputs.hasTypeAhead || cl.now >= cl.getHalfCloseDeadline()):
-		cl.requestClose("attacker closed")
+		cl.closeAfterOutput("attacker closed")
 	case cl.inputs.halfClosed:
 		cl.scheduleWakeup(cl.getHalfCloseDeadline())
 	}

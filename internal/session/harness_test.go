@@ -152,6 +152,7 @@ func (h *harness) Commit(commit event.Commit) {
 }
 func (h *harness) Finish(_ CloseCause, reason string) { h.addEffect("finish %s", reason) }
 
+func (h *harness) HasUnsentOutput() bool                                       { return false }
 func (h *harness) HasBacklog(uint32) bool                                      { return false }
 func (h *harness) Consume(protocol.Message)                                    {}
 func (h *harness) ObserveLatency(LegID, protocol.Message, time.Duration, bool) {}

@@ -53,6 +53,8 @@ type Effects interface {
 	// HasBacklog reports whether delivered output of a channel waits for the attacker's
 	// window. The caller calls Advance after the result has become false.
 	HasBacklog(channelNumber uint32) bool
+	// HasUnsentOutput reports whether delivered output still waits in the attacker's socket.
+	HasUnsentOutput() bool
 	// Record appends details to the capture log.
 	Record(details event.Event)
 	// Commit appends a promotion to the capture log. No later Deliver reaches the attacker

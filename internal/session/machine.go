@@ -188,6 +188,11 @@ func (m *Machine) HandleDisconnect(now time.Duration, reason string) {
 	m.closer.requestClose(reason)
 }
 
+// HandleEnd reports that the attacker's protocol has ended the session. It closes after the delivered output.
+func (m *Machine) HandleEnd(now time.Duration, reason string) {
+	m.now, m.closer.endReason = now, reason
+}
+
 // IsOutputQueueFull reports whether the caller must stop reading from leg id.
 func (m *Machine) IsOutputQueueFull(id LegID) bool {
 	l := m.legs.findLeg(id)

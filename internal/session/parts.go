@@ -46,6 +46,10 @@ type closer struct {
 	*conversation
 	// requestedClose is the closeReason of a session that waits for a last handoff.
 	requestedClose string
+	// endReason is that of HandleEnd.
+	endReason string
+	// flushStartTime is when a regular close began to wait for Effects.HasUnsentOutput, or 0.
+	flushStartTime time.Duration
 	closeCause     CloseCause
 	closeDeadline  time.Duration
 	finished       bool

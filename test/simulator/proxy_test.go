@@ -272,6 +272,8 @@ func (p *proxy) Deliver(output protocol.Message) {
 	}))
 }
 
+func (p *proxy) HasUnsentOutput() bool { return false }
+
 func (p *proxy) HasBacklog(uint32) bool { return false }
 
 func (p *proxy) Consume(input protocol.Message) { p.checker.checkConsume(input) }

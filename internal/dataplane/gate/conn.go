@@ -60,6 +60,8 @@ type Conn struct {
 	// wasEmpty is set if the last read found no data. The socket's read lock guards it.
 	wasEmpty bool
 	delayed  delayedInput
+	// restoredOutputSize is that of State.Output in a restored connection. It is immutable.
+	restoredOutputSize uint64
 	// repairMutex keeps reads from failing in repair mode. No lock is taken under it.
 	repairMutex sync.Mutex
 

@@ -72,6 +72,16 @@ func (c *Conn) CountUnacknowledged() (count int, _ error) {
 	return count, err
 }
 
+// HasUnsentOutput reports whether written bytes have yet to leave. Restored ones count until their acknowledgement.
+func (c *Conn) HasUnsentOutput() (hasUnsent bool) {
+	_ = rawtcp.Control(c.raw, func(fd int) error { // A closed socket sends nothing.
+		info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
+		hasUnsent = err == nil && info.State != unix.BPF_TCP_CLOSE && (info.Notsent_bytes > 0 || info.Bytes_acked < c.restoredOutputSize)
+		return err
+	})
+	return hasUnsent
+}
+
 // CopyState calls use with the connection's state, while no byte is read or logged. output holds
 // the bytes from number outputOffset on. From then on, the peer does not notice if the process ends before Close.
 func (c *Conn) CopyState(output []Chunk, outputOffset uint64, use func(State)) error {

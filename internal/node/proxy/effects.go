@@ -95,6 +95,11 @@ func (e *effects) HasBacklog(channelNumber uint32) bool {
 	return ok && controller.HasBacklog(channelNumber)
 }
 
+// HasUnsentOutput is false for a session that could not move anyway.
+func (e *effects) HasUnsentOutput() bool {
+	return (*relay)(e).needsCheckpointLocked() && (!e.outbox.isEmpty() || !e.socket.queue.isWritten() || e.socket.HasUnsentOutput())
+}
+
 // HandleBacklogSent implements protocol.BacklogObserver.
 func (c *connection) HandleBacklogSent() {
 	if r := c.relay.Load(); r != nil {

@@ -222,7 +222,7 @@ func (r *relay) readAttacker() {
 			return
 		}
 		if err != nil {
-			r.step(func(now time.Duration) { r.machine.HandleDisconnect(now, "attacker: "+err.Error()) })
+			r.step(func(now time.Duration) { r.reportAttackerErrorLocked(now, err) })
 			return
 		}
 		sequence := r.logReadInput(input)
@@ -311,10 +311,18 @@ func (r *relay) handleDelivered(size int, err error) {
 	r.stepLocked(func(now time.Duration) {
 		r.machine.HandleDelivered(size)
 		if err != nil {
-			r.machine.HandleDisconnect(now, "attacker: "+err.Error())
+			r.reportAttackerErrorLocked(now, err)
 		}
 	})
 	r.closeIfDrainedLocked()
+}
+
+func (r *relay) reportAttackerErrorLocked(now time.Duration, err error) {
+	if _, isEnd := errors.AsType[protocol.EndError](err); isEnd {
+		r.machine.HandleEnd(now, "attacker: "+err.Error())
+	} else {
+		r.machine.HandleDisconnect(now, "attacker: "+err.Error())
+	}
 }
 
 func (r *relay) closeIfDrainedLocked() {

@@ -2,7 +2,6 @@ package telnet
 
 import (
 	"encoding/json"
-	"errors"
 	"net"
 	"sync"
 
@@ -34,7 +33,7 @@ var commandKeys = map[byte]byte{
 	commandAbort: keyQuit, commandBreak: keyQuit, commandErase: keyErase,
 }
 
-var errShellExited = errors.New("the login shell has exited")
+const errShellExited protocol.EndError = "the login shell has exited"
 
 func init() { snapshot.Register(Adapter{}, &serverConn{}) }
 
