@@ -86,6 +86,11 @@ func (c *cluster) stopFirstProxyWithoutLog() {
 	for _, node := range c.deployment.Captures {
 		c.cutPathFromFirstProxy(node.Name)
 	}
+	c.stopFirstProxy()
+}
+
+// stopFirstProxy returns when proxy-1 has exited.
+func (c *cluster) stopFirstProxy() {
 	owner := c.nodes[slices.IndexFunc(c.nodes, func(node lab.Node) bool { return node.Name == "proxy-1" })]
 	testenv.RequireNoError(c.t, syscall.Kill(owner.PID, syscall.SIGTERM))
 	c.waitForExit(owner.Name)

@@ -59,7 +59,10 @@ type cluster struct {
 // it has no speculative followers, whose number would depend on measured latency.
 func startCluster(t *testing.T, protocolName string, options lab.Options) *cluster {
 	testenv.RequireRoot(t)
-	options.Directory, options.Rules, options.CheapCounts = t.TempDir(), []byte(rulesFile), map[string]int{protocolName: 3}
+	options.Directory, options.CheapCounts = t.TempDir(), map[string]int{protocolName: 3}
+	if options.Rules == nil {
+		options.Rules = []byte(rulesFile)
+	}
 	options.Sessions.FollowerDebt = cmp.Or(options.Sessions.FollowerDebt, time.Hour)
 	options.StandIn.InjectFile = filepath.Join(options.Directory, "inject.yaml")
 	options.StandIn.JournalDirectory = filepath.Join(options.Directory, journalDirectoryName)

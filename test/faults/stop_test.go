@@ -1,6 +1,7 @@
 package faults_test
 
 import (
+	"errors"
 	"slices"
 	"syscall"
 	"testing"
@@ -34,4 +35,31 @@ func TestStoppingProxyGetsNoNewConnections(t *testing.T) {
 		return true
 	})
 	testenv.RequireNoError(t, c.Kill(ownerName))
+}
+
+func TestStoppingProxyMovesASessionWithALongTranscript(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "ssh", lab.Options{})
+	c.RunCLI(t, "drain", "proxy-2", "--wait")
+	_, shell := c.connectShell()
+	c.RunCLI(t, "drain", "proxy-2", "--undo")
+	_, err := runCommand(shell, "echo trigger")
+	u := newUploader(t, shell, 32<<10, true)
+	testenv.RequireNoError(t, errors.Join(err, u.appendRandomBytes(10<<20)))
+	c.waitForCheckpoints(1)
+	c.stopFirstProxy()
+	requireUploads(t, []*uploader{u})
+	if c.countLogLines("proxy-2", "took over the sessions") > 0 {
+		t.Error("the session was taken over, expected a transfer")
+	}
+}
+
+func TestStoppingProxyLeavesTheSessionsThatItCannotTransferToATakeover(t *testing.T) {
+	t.Parallel()
+	c := startWithFailpoints(t, labtest.BuildWithFailpoints(t), lab.Options{})
+	clients := c.startSilentClients(1)
+	c.failpoints.Set("refuse-adoption")
+	c.stopFirstProxy()
+	requireReplies(t, clients)
+	c.checkHistories(clients...)
 }

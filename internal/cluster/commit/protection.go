@@ -1,6 +1,9 @@
 package commit
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A session counts as unprotected once unprotectedLimit consecutive reviews have found no standby.
 const protectionInterval, unprotectedLimit = 500 * time.Millisecond, 3
@@ -9,6 +12,14 @@ const protectionInterval, unprotectedLimit = 500 * time.Millisecond, 3
 func (s *Session) isProtected() bool {
 	c := s.replica.channel
 	return s.isAdoptable && c != nil && c.state == channelSynchronous && c.terms[0].batch <= c.ackedBatch
+}
+
+// IsAdoptable reports whether a standby that accepts sessions would take this one over.
+func (s *Session) IsAdoptable() bool { return s.isProtected() && s.replica.channel.isAvailable }
+
+// HasAvailableStandby reports whether a connected standby accepts sessions, as of its latest acknowledgement.
+func (s *Sender) HasAvailableStandby() bool {
+	return slices.ContainsFunc(s.channels, func(c *Channel) bool { return c.isAvailable && c.connection != connectionClosed })
 }
 
 // CountProtected returns the number of sessions whose latest commit a standby could adopt.

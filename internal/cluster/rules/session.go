@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -26,9 +27,21 @@ type Command struct {
 // Its zero value is a new session. It is safe for concurrent use.
 type Session struct {
 	mutex sync.Mutex
+	SessionState
+}
+
+// SessionState is what a Session takes to another proxy.
+type SessionState struct {
 	// admissions says for each rule that has matched whether its rate has admitted the session.
 	admissions map[string]bool
 	isLimited  bool
+}
+
+// CopyState returns the state for a Session on another proxy.
+func (s *Session) CopyState() SessionState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return SessionState{admissions: maps.Clone(s.admissions), isLimited: s.isLimited}
 }
 
 // FindTrigger applies the first escalating rule that command matches. If that rule's rate refuses

@@ -106,6 +106,7 @@ func (a *restoredSession) installConversation() {
 	a.attacker, a.machine, a.policy.giveaways, a.plaintext.unmatched = restored.attacker, restored.machine, restored.giveaways, restored.plaintext
 	a.visit.slot, a.visit.isSlotPending = restored.visitSlot, restored.isSlotPending
 	a.hasInputEnded.Store(restored.hasInputEnded)
+	a.ruleSession.SessionState = restored.ruleState
 	a.initializeOutbox(&a.outbox, a.attacker, a.handleQueued)
 	for _, saved := range restored.legs {
 		a.legs[saved.id] = &leg{id: saved.id, cancelOpen: func() {}}

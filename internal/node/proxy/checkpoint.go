@@ -59,6 +59,7 @@ type origin struct {
 type conversation struct {
 	attacker  protocol.Conn
 	giveaways rules.Filter
+	ruleState rules.SessionState
 	plaintext wire.UnmatchedBuffer
 	visitSlot visit.Slot
 	// isSlotPending is that of visitState.
@@ -230,7 +231,7 @@ func (r *relay) encodeCheckpointLocked(next *pendingCommit) error {
 		buffers.conversation, err = codec.Append(buffers.conversation[:0], &conversation{
 			attacker: r.attacker, giveaways: r.policy.giveaways, plaintext: r.plaintext.unmatched, visitSlot: r.visit.slot,
 			isSlotPending: r.visit.isSlotPending, promotionEpoch: r.promotionEpoch, legs: legs, machine: r.machine,
-			hasInputEnded: r.hasInputEnded.Load(),
+			hasInputEnded: r.hasInputEnded.Load(), ruleState: r.ruleSession.CopyState(),
 		})
 	})
 	if err != nil {
@@ -256,7 +257,7 @@ func (r *relay) encodeCheckpointLocked(next *pendingCommit) error {
 func (r *relay) encodeTranscriptLocked(next *pendingCommit) (err error) {
 	e, size := &r.commits.encoder, r.transcript.Size()
 	switch isLarge := size > replicatedTranscriptLimit && r.machine.GetTier() == protocol.Full; {
-	case r.machine.IsPinned(), isLarge && !r.commits.transfer.isPlanned:
+	case r.machine.IsPinned(), isLarge && !r.commits.transfer.needsTranscript(size):
 	case size-e.logEnd > commitLogLimit:
 		next.LogStart, next.LogEnd = size, size
 	default:

@@ -42,6 +42,7 @@ type moves struct {
 	claims            claimQueue
 	// isReconciliationDue is set from a dropped session until the switches are told.
 	isReconciliationDue atomic.Bool
+	exitOnce            sync.Once
 }
 
 // startMoves returns a function that must follow the end of all sessions, whose last commits need the standbys.

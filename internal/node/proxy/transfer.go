@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/netip"
+	"os"
 	"sync"
 	"time"
 
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/node/proxy/standby"
 )
@@ -17,6 +20,15 @@ const (
 	restTimeout = time.Second
 	// stopTransferTimeout bounds the transfers of a proxy that stops.
 	stopTransferTimeout = 5 * time.Second
+	// The delay between their attempts doubles.
+	minStopRetryDelay, maxStopRetryDelay = 20 * time.Millisecond, 640 * time.Millisecond
+	// exitDelay lets the sessions that close at stopTransferTimeout do so, and log it.
+	exitDelay = time.Second
+)
+
+var (
+	errSessionClosing = errors.New("the session is closing")
+	errProxyStopped   = errors.New("proxy stopped")
 )
 
 // ownerPhase says whether a relay may act on its session.
@@ -43,8 +55,15 @@ type ownership struct {
 type transferState struct {
 	// isPlanned gives the standby even a long transcript.
 	isPlanned bool
+	// isUrgent omits a transcript whose copy would take the place of the standby's checkpoint for a while.
+	isUrgent bool
 	// confirmed, if not nil, makes the next commit the last one, and gets its outcome.
 	confirmed chan error
+}
+
+// needsTranscript reports whether the standby gets a long transcript of size, which only a failover would use.
+func (t *transferState) needsTranscript(size int64) bool {
+	return t.isPlanned && (!t.isUrgent || size <= commitLogLimit)
 }
 
 func (r *relay) waitUntilRunningLocked() {
@@ -58,7 +77,7 @@ func (r *relay) transferSession(ctx context.Context) error {
 	defer r.recoverPanic()
 	session := r.planTransfer()
 	if session == nil {
-		return errors.New("the session is closing")
+		return errSessionClosing
 	}
 	if !session.PrepareTransfer() {
 		r.mutex.Lock()
@@ -82,8 +101,8 @@ func (r *relay) transferSession(ctx context.Context) error {
 func (r *relay) planTransfer() *standby.Session {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if k := &r.commits; !k.transfer.isPlanned {
-		k.transfer.isPlanned, k.isEager = true, true
+	if k, isUrgent := &r.commits, r.server.moves.ctx.Err() != nil; !k.transfer.isPlanned || isUrgent && !k.transfer.isUrgent {
+		k.transfer.isPlanned, k.transfer.isUrgent, k.isEager = true, isUrgent, true
 		r.socket.queue.isCommitDue.Store(true)
 		r.commitIfDueLocked()
 	}
@@ -133,13 +152,53 @@ func (r *relay) endTransfer(err error) error {
 	return err
 }
 
-// handleStop closes the session of a proxy that stops, unless its standby takes it at once.
+// handleStop moves the session of a proxy that stops, and closes it if no other proxy can continue it.
 func (c *connection) handleStop() {
-	abort := func() { c.abortSession(errors.New("proxy stopped")) }
-	defer time.AfterFunc(stopTransferTimeout, abort).Stop()
-	if r := c.relay.Load(); r == nil || r.transferSession(context.Background()) != nil {
-		abort()
+	r, finished := c.relay.Load(), make(chan error, 1)
+	if r == nil {
+		c.abortSession(errProxyStopped)
+		return
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), stopTransferTimeout)
+	defer cancel()
+	go func() { finished <- r.repeatTransfer(ctx) }()
+	select {
+	case err := <-finished:
+		if err == nil {
+			return
+		}
+	case <-ctx.Done():
+	}
+	if r.isAdoptable() {
+		c.server.exitForTakeover()
+	}
+	c.abortSession(errProxyStopped)
+}
+
+// repeatTransfer gives up before ctx ends if the session is over, or if no proxy accepts sessions.
+func (r *relay) repeatTransfer(ctx context.Context) error {
+	for delay := minStopRetryDelay; ; delay = min(2*delay, maxStopRetryDelay) {
+		err := r.transferSession(ctx)
+		if err == nil || errors.Is(err, errSessionClosing) || !r.server.standbys.HasAvailableStandby() || !sleep.For(ctx, delay) {
+			return err
+		}
+	}
+}
+
+func (r *relay) isAdoptable() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.commits.session != nil && r.commits.session.IsAdoptable()
+}
+
+// exitForTakeover ends the process as a crash does, so that the standbys take its remaining sessions over.
+// An orderly end would close their sockets and leases. The sessions are served until then.
+func (s *server) exitForTakeover() {
+	s.moves.exitOnce.Do(func() {
+		slog.Warn("leaving the sessions that could not be transferred to a takeover")
+		time.Sleep(exitDelay)
+		os.Exit(0)
+	})
 }
 
 // dropSession ends a session that has another owner, without a packet. That owner may

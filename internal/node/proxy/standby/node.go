@@ -93,6 +93,13 @@ func (n *Node) CountUnprotected() int {
 	return n.sender.CountUnprotected()
 }
 
+// HasAvailableStandby reports whether a connected proxy accepts sessions, as far as it has said.
+func (n *Node) HasAvailableStandby() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.sender.HasAvailableStandby()
+}
+
 func (n *Node) handleReply(arbiterName string, reply commit.Message) {
 	n.mutex.Lock()
 	defer n.unlockAndNotify()

@@ -109,6 +109,13 @@ func (s *Session) PrepareTransfer() bool {
 	return s.session.CanTransfer()
 }
 
+// IsAdoptable reports whether a standby that accepts sessions would take this one over.
+func (s *Session) IsAdoptable() bool {
+	s.node.mutex.Lock()
+	defer s.node.mutex.Unlock()
+	return s.session.IsAdoptable()
+}
+
 // Transfer gives the session, as of its latest commit, to its standby. The caller makes no commit
 // meanwhile. Owner.HandleLoss is called if it returns nil, and the session continues after an error.
 func (s *Session) Transfer() error {

@@ -1,0 +1,16 @@
+# commits-1: stopping a proxy closed sessions that a kill would have kept
+
+State: fixed
+
+A tester (a model) stopped the proxy of three idle SSH sessions that had downloaded 10 MiB each. All were closed.
+
+**Cause.** A stop made one attempt at a transfer, and closed the session after any error. A transfer asks for the whole transcript, and above 8 MiB that withdraws the standby's checkpoint until a copy is complete.
+
+**Fix.** A stop repeats the attempt for 5 s, while any proxy accepts sessions, and omits a full session's transcript of over 8 MiB. If a session still has not moved and its standby could adopt it,
+the process exits as in a crash, and the takeover follows. Dropping only that session was rejected: a proxy that has closed a socket and still runs answers the next segment with a reset.
+
+**Cost.** Such a session cannot fail over afterwards, as after a takeover. A stop takes up to 6 s if a transfer keeps failing, and then skips the rest of its shutdown.
+
+**Remains.** A drain still withdraws the checkpoint of a session with over 8 MiB of transcript until the copy is complete.
+
+**Tests.** `TestStoppingProxyMovesASessionWithALongTranscript`, `TestStoppingProxyLeavesTheSessionsThatItCannotTransferToATakeover`.
