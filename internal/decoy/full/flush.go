@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"decoysplice/internal/decoy/sandbox"
 )
 
 const (
@@ -37,7 +39,10 @@ func (f *serverFlush) flushServers(ctx context.Context, servers []*slotService) 
 			continue
 		}
 		flush := f.flushMariaDB
-		if server.daemon.daemon == &postgresDaemon {
+		switch {
+		case !slices.ContainsFunc(programs, func(program sandbox.Program) bool { return server.isOwnProgram(program) && !program.IsStopped }):
+			flush = f.skipStoppedServer
+		case server.daemon.daemon == &postgresDaemon:
 			flush = f.flushPostgres
 		}
 		if flushErr := flush(ctx, server); flushErr != nil {
@@ -59,6 +64,12 @@ func (f *serverFlush) finishFlush() {
 	for _, cleanUp := range f.cleanups {
 		cleanUp()
 	}
+}
+
+// skipStoppedServer spares logins the wait for each flushTimeout.
+func (f *serverFlush) skipStoppedServer(_ context.Context, server *slotService) error {
+	f.header.UnflushedServers = append(f.header.UnflushedServers, server.protocolName)
+	return errors.New("a signal has stopped all processes of the server")
 }
 
 // flushMariaDB leaves the decision about MEMORY tables without a dump to rebootScript.

@@ -3,9 +3,12 @@ package full
 import (
 	"bufio"
 	"context"
+	"fmt"
+	"io"
 	"testing"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/protocol/mysql"
 	"decoysplice/internal/protocol/postgres"
 )
@@ -82,5 +85,17 @@ func TestServerThatNeverStartsPreventsNoRestore(t *testing.T) {
 	defer restored.Close()
 	v.slot = restored
 	v.expectReply(postgres.Name, "first", "TABLE t", "11")
+	v.expectServerDown(mysql.Name)
+}
+
+func TestStoppedDatabasesStayDownAndDelayNoSnapshot(t *testing.T) {
+	v := startServerVisit(t, "ssh")
+	v.expectReply(postgres.Name, "first", "SELECT 11", "11")
+	v.expectReply(mysql.Name, "first", "SELECT 22", "22")
+	v.expectOutput("echo kept >/root/note; while ps -o state= -C postgres,mariadbd | grep -qv '[TZ]'; do pkill -STOP -x 'postgres|mariadbd'; done", "^$")
+	expectMatch(t, fmt.Sprint(v.slot.(decoy.SnapshotSlot).WriteSnapshot(t.Context(), true, io.Discard)), "mariadbd: a signal has stopped")
+	v.slot = v.restoreFlushedSnapshot(true)
+	v.expectOutput("cat /root/note", "^kept\n$")
+	v.expectServerDown(postgres.Name)
 	v.expectServerDown(mysql.Name)
 }

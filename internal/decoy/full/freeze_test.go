@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/decoy"
+	"decoysplice/internal/decoy/sandbox"
+	"decoysplice/internal/decoy/sandbox/control"
 	"decoysplice/internal/protocol/shell"
 )
 
@@ -98,4 +102,40 @@ func TestLeasesFailASnapshotAtOnce(t *testing.T) {
 	holder.send(shell.KindData, 0, "\n")
 	expectMatch(t, holder.readExchange()[shell.KindData], "^leases 000$") // Each is being downgraded to a read lease.
 	takeSnapshot(t, slot)
+}
+
+// blockGuest makes the guest wait for the output of a snapshot while whileBlocked runs, and returns the snapshot's result.
+func blockGuest(ctx context.Context, box *sandbox.Sandbox, whileBlocked func()) error {
+	if err := box.Run(ctx, sandbox.Command{Script: "head -c 1M /dev/zero >/run/data", User: "root"}, nil); err != nil { // It exceeds the pipe.
+		return err
+	}
+	return box.Snapshot(ctx, "", wakingWriter{sync.OnceFunc(whileBlocked)})
+}
+
+// A request whose context has ended closes the control socket after a second, which ends the slot.
+func TestTimeoutOfASnapshotOrOfItsDialKeepsTheSlot(t *testing.T) {
+	t.Parallel()
+	const guestDelay = 2 * time.Second
+	machine := startMachine(t, Options{})
+	for name, expire := range map[string]func(box *sandbox.Sandbox, cancelSnapshot func()){
+		"snapshot": func(_ *sandbox.Sandbox, cancelSnapshot func()) { cancelSnapshot() },
+		"dial": func(box *sandbox.Sandbox, _ func()) {
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			defer cancel()
+			address := netip.MustParseAddr("127.0.0.1")
+			if _, err := box.Dial(ctx, control.Dial{Source: netip.AddrPortFrom(address, 0), Target: netip.AddrPortFrom(address, 22)}); err == nil {
+				t.Error("a busy guest has answered a dial")
+			}
+		},
+	} {
+		box := acquireSlot(t, machine, newBinding("ssh", "root")).(*sandboxSlot).sandbox
+		ctx, cancel := context.WithCancel(t.Context())
+		err := blockGuest(ctx, box, func() {
+			expire(box, cancel)
+			time.Sleep(guestDelay)
+		})
+		if cancel(); (err != nil) != (name == "snapshot") || box.Probe(t.Context()) != nil {
+			t.Errorf("%s: the snapshot has returned %v and a probe %v, expected a working slot", name, err, box.Probe(t.Context()))
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -100,15 +101,14 @@ func (v *serverVisit) recoverAfterCrash() []byte {
 	defer listener.Close()
 	record := &memoryRecord{t: v.t, listener: listener}
 	slot.EnableRecovery(record, time.Minute)
-	ctx, cancel := context.WithCancel(v.t.Context())
-	defer cancel()
-	blockedOutput := wakingWriter{func() {
-		cancel()
-		_ = slot.Probe(v.t.Context()) // It waits for the snapshot's request, and then fails.
-	}}
-	if slot.sandbox.Snapshot(ctx, "", blockedOutput) == nil {
-		v.t.Fatal("the guest has written its files, expected them to exceed its pipe")
-	}
+	err = blockGuest(v.t.Context(), slot.sandbox, func() {
+		for err := context.DeadlineExceeded; errors.Is(err, context.DeadlineExceeded); { // That error precedes the request.
+			ctx, cancel := context.WithTimeout(v.t.Context(), 100*time.Millisecond)
+			err = slot.Probe(ctx)
+			cancel()
+		}
+	})
+	expectMatch(v.t, fmt.Sprint(err), "closed network connection")
 	socket, err := net.DialUnix(address.Net, nil, address)
 	testenv.RequireNoError(v.t, err)
 	orphan := sandbox.NewOrphan(socket)
@@ -172,7 +172,7 @@ func TestEachWayOfSavingKeepsTheFilesOfEachSlot(t *testing.T) {
 					v.binding = newPersonaBinding("ssh", "root")
 				}
 				v.slot = acquireSlot(t, machine, v.binding)
-				v.expectOutput("echo kept >/root/note; head -c 1M /dev/zero >/root/data", "^$")
+				v.expectOutput("echo kept >/root/note", "^$")
 				if state.statements != "" {
 					v.expectReply(state.protocolName, "first", state.statements, "")
 					if state.protocolName == postgres.Name { // The first use of a file of the template needs space.

@@ -35,8 +35,8 @@ func (s *Sandbox) ReadKernelState(ctx context.Context) (KernelState, error) {
 func (s *Sandbox) ListLayers() []*Layer { return s.options.Layers }
 
 // Save writes the files that differ from the layers to archive. It fails if the sandbox
-// has programs, cron jobs or IPC objects. No program may be started meanwhile. The end of
-// ctx ends the sandbox, and an error of archive does not.
+// has programs, cron jobs or IPC objects. No program may be started meanwhile. An error of archive
+// does not end the sandbox, nor does the end of ctx, unless the guest then hangs.
 func (s *Sandbox) Save(ctx context.Context, archive io.Writer) error {
 	if s.interceptor.HasMessageQueues() && !s.isShutDown.Load() {
 		return errors.New("the sandbox may have message queues")
@@ -89,14 +89,25 @@ func (c *controlConn) saveFiles(ctx context.Context, request control.Request, ar
 		_, err := io.Copy(archive, reader)
 		return err
 	})
-	_, err = c.call(ctx, request, int(writer.Fd()))
+	// The closed pipe fails the guest's next write, for which a starved one needs longer than call would wait.
+	const hangTimeout = 30 * time.Second
+	callContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		reader.Close()
+		time.AfterFunc(hangTimeout, cancel)
+	})()
+	_, err = c.call(callContext, request, int(writer.Fd()))
 	writer.Close()
 	if _, isFromGuest := errors.AsType[requestError](err); err != nil && !isFromGuest {
 		reader.Close() // A guest that has not answered may never close its copy of writer.
 		_ = copying.Wait()
 		return err
 	}
-	return cmp.Or(copying.Wait(), err)
+	if err = cmp.Or(copying.Wait(), err); err != nil {
+		return cmp.Or(ctx.Err(), err)
+	}
+	return nil
 }
 
 // Restore is Start for the result of a Save with the same layers. Bind keeps its files.

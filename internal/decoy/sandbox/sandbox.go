@@ -352,14 +352,34 @@ func (s *Sandbox) SetNextPID(pid int) error {
 }
 
 // Dial connects to a server inside the sandbox. Both addresses of flow become
-// local there, so no packet leaves its loopback interface.
+// local there, so no packet leaves its loopback interface. The end of ctx does not end the sandbox.
 func (s *Sandbox) Dial(ctx context.Context, flow control.Dial) (net.Conn, error) {
-	s.interceptor.PrepareGuestSocket()
-	reply, err := s.call(ctx, &flow, 1)
-	if err != nil {
+	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	return ConvertToConn(reply.Descriptors[0])
+	type result struct {
+		reply control.Reply
+		err   error
+	}
+	results := make(chan result)
+	go func() {
+		s.interceptor.PrepareGuestSocket()
+		reply, err := s.call(context.WithoutCancel(ctx), &flow, 1)
+		select {
+		case results <- result{reply, err}:
+		case <-ctx.Done():
+			control.CloseDescriptors(reply.Descriptors...)
+		}
+	}()
+	select {
+	case dialed := <-results:
+		if dialed.err != nil {
+			return nil, dialed.err
+		}
+		return ConvertToConn(dialed.reply.Descriptors[0])
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // Close kills all processes of the sandbox and waits until they have exited.
