@@ -46,6 +46,7 @@ func runCapture(command *cobra.Command, process roleProcess) error {
 	server, err := node.Open(node.Options{
 		Self:        self,
 		Nodes:       process.deployment.Captures,
+		Controllers: process.deployment.Controllers,
 		Credentials: process.credentials,
 		Volume:      store.OpenVolume(self.Directory),
 	})
@@ -53,6 +54,7 @@ func runCapture(command *cobra.Command, process roleProcess) error {
 		return errors.Join(fmt.Errorf("open capture directory %s: %w", self.Directory, err), listener.Close())
 	}
 	member.Watch(func(state control.State) {
+		server.SetControllers(state.Deployment.Controllers)
 		server.SetNodes(state.Deployment.Captures)
 		setStorage := server.SetStorage
 		if state.Version == 0 { // The local file may be outdated, so only the controllers make records expire.

@@ -21,6 +21,7 @@ import (
 	"decoysplice/internal/cluster/arbiter"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rpc"
 )
 
 const (
@@ -35,7 +36,9 @@ const (
 type Options struct {
 	Self config.Capture
 	// Nodes lists all capture nodes.
-	Nodes       []config.Capture
+	Nodes []config.Capture
+	// Controllers keep the receipts of a sole cell.
+	Controllers []config.Controller
 	Credentials *pki.Credentials
 	Volume      store.Volume
 	// These intervals separate passes. Zero selects the default.
@@ -55,8 +58,10 @@ type Node struct {
 	revocations          peerRevocations
 	arbiter              *arbiter.Server
 	// ring has the nodes of the cell, which share its batches. allNodes share the archive.
-	ring, allNodes atomic.Pointer[replica.Ring]
-	receiptKeepers atomic.Pointer[[]*receiptKeeper]
+	ring, allNodes   atomic.Pointer[replica.Ring]
+	receiptKeepers   atomic.Pointer[[]*receiptKeeper]
+	controllers      atomic.Pointer[[]config.Controller]
+	controllerClient *rpc.Client
 	// storage is nil before SetStorage, and adopted before the first adoption.
 	storage             atomic.Pointer[storageSettings]
 	adopted             atomic.Pointer[assignment]
@@ -108,6 +113,7 @@ func Open(options Options) (*Node, error) {
 		store:            opened,
 		serverTLS:        options.Credentials.ServerConfig(listClientRoles()...),
 		clientTLS:        options.Credentials.ClientConfig(pki.RoleCapture),
+		controllerClient: rpc.NewClient(options.Credentials.ClientConfig(pki.RoleController)),
 		censusWarnings:   rate.Sometimes{Interval: warningInterval},
 		adoptionRequests: make(chan struct{}, 1),
 		scrubRequests:    make(chan struct{}, 1),
@@ -119,6 +125,7 @@ func Open(options Options) (*Node, error) {
 	n.auditor.manifest.Expected.AddSet(opened.GetInventory())
 	n.auditor.requestAudit()
 	n.limits.Store(&options.Self)
+	n.controllers.Store(&options.Controllers)
 	n.SetNodes(options.Nodes)
 	return n, nil
 }
@@ -148,6 +155,7 @@ func (n *Node) SetNodes(nodes []config.Capture) {
 // Serve runs the node on listener until ctx ends, and then closes both.
 func (n *Node) Serve(ctx context.Context, listener net.Listener) {
 	defer n.store.Close()
+	defer n.controllerClient.Close()
 	n.statuses = transport.NewStatusClient(ctx, n.clientTLS)
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()

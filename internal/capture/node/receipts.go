@@ -13,9 +13,10 @@ import (
 	"decoysplice/internal/capture/store"
 	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
 )
 
-// A receipt names some of a node's latest batches. Nodes of other cells keep it, so that
+// A receipt names some of a node's latest batches. Nodes of other cells keep it, or else controllers, so that
 // the loss or the rollback of all disks of a cell is detected.
 
 const (
@@ -23,7 +24,7 @@ const (
 	receiptTimeout    = 3 * time.Second
 )
 
-// receiptKeeper is a node of another cell.
+// receiptKeeper is a node of another cell, or a controller.
 type receiptKeeper struct {
 	config.Node
 	// fetch runs the first request.
@@ -42,9 +43,20 @@ func (n *Node) updateReceiptKeepers() {
 	if loaded := n.receiptKeepers.Load(); loaded != nil {
 		previous = *loaded
 	}
-	for _, peer := range n.listArchivePeers() {
+	candidates := slices.DeleteFunc(slices.Clone(n.listArchivePeers()), func(peer config.Node) bool { return peer.Cell == n.limits.Load().Cell })
+	if len(candidates) == 0 {
+		for _, controller := range *n.controllers.Load() {
+			candidates = append(candidates, controller.Node)
+		}
+		// One on the node's own machine comes last.
+		slices.SortStableFunc(candidates, func(a, b config.Node) int {
+			isLocal := map[string]int{n.options.Self.Machine: 1}
+			return isLocal[a.Machine] - isLocal[b.Machine]
+		})
+	}
+	for _, peer := range candidates {
 		sharesMachine := func(keeper *receiptKeeper) bool { return keeper.Machine == peer.Machine }
-		if len(keepers) == replica.CopyCount || peer.Cell == n.limits.Load().Cell || slices.ContainsFunc(keepers, sharesMachine) {
+		if len(keepers) == replica.CopyCount || slices.ContainsFunc(keepers, sharesMachine) {
 			continue
 		}
 		keeper := &receiptKeeper{Node: peer}
@@ -54,6 +66,12 @@ func (n *Node) updateReceiptKeepers() {
 		keepers = append(keepers, keeper)
 	}
 	n.receiptKeepers.Store(&keepers)
+}
+
+// SetControllers replaces Options.Controllers. It must not overlap with SetNodes.
+func (n *Node) SetControllers(controllers []config.Controller) {
+	n.controllers.Store(&controllers)
+	n.updateReceiptKeepers()
 }
 
 func (n *Node) runOnReceiptKeepers(run func(*receiptKeeper)) {
@@ -82,22 +100,33 @@ func (n *Node) fetchReceipts(ctx context.Context) {
 func (n *Node) exchangeReceipt(ctx context.Context, keeper *receiptKeeper) {
 	keeper.mutex.Lock()
 	defer keeper.mutex.Unlock()
-	inventory, request := n.store.GetInventory(), transport.Request{Operation: transport.OperationExchangeReceipt}
+	var next record.BatchSet
+	inventory := n.store.GetInventory()
 	if keeper.isFetched {
-		request.Batches = inventory.Subtract(keeper.covered).SplitPages(receiptRangeLimit)[0]
+		next = inventory.Subtract(keeper.covered).SplitPages(receiptRangeLimit)[0]
 	}
-	status, err := transport.RequestStatus(ctx, n.clientTLS, keeper.Node, request)
+	receipt, err := n.requestReceipt(ctx, keeper.Node, next)
 	switch {
 	case err != nil:
-	case status.Receipt.IsEmpty():
+	case receipt.IsEmpty():
 		keeper.isFetched, keeper.covered = true, record.BatchSet{}
 	case keeper.isFetched:
 		keeper.covered = inventory
 	default:
-		n.auditor.updateManifest(func(manifest *store.Manifest) { manifest.Expected.AddSet(status.Receipt) })
+		n.auditor.updateManifest(func(manifest *store.Manifest) { manifest.Expected.AddSet(receipt) })
 		n.auditor.requestAudit()
 		keeper.isFetched, keeper.covered = n.saveManifest() == nil, inventory
 	}
+}
+
+func (n *Node) requestReceipt(ctx context.Context, keeper config.Node, next record.BatchSet) (record.BatchSet, error) {
+	if keeper.Role == pki.RoleController {
+		ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
+		defer cancel()
+		return transport.ExchangeReceipt.Call(ctx, n.controllerClient, keeper.Address.String(), next)
+	}
+	status, err := transport.RequestStatus(ctx, n.clientTLS, keeper, transport.Request{Operation: transport.OperationExchangeReceipt, Batches: next})
+	return status.Receipt, err
 }
 
 // keepReceipt returns the receipt of the named node, which next replaces unless it is empty.

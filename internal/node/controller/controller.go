@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/monitor"
@@ -99,6 +100,7 @@ func (c *controller) run(ctx context.Context, metrics *monitor.Monitor) error {
 	metrics.AddReadinessCheck(c.visits.CheckStore)
 	witness.Handle(ctx, mux, c.visits)
 	requestAdmission.Handle(mux, c.admitPeer)
+	transport.ExchangeReceipt.Handle(mux, c.exchangeReceipt)
 	getDiskState.Handle(mux, c.readDiskState)
 	handleWhenReady(c, mux, control.Poll, (*store).answerPoll)
 	handleWhenReady(c, mux, control.RestoreSettings, (*store).restoreSettings)
@@ -127,8 +129,10 @@ func (c *controller) readInitialSettings() (control.Settings, error) {
 }
 
 func (c *controller) followReturnTTL(ctx context.Context, current *store) {
-	for ctx.Err() == nil {
+	for previous := current.getSnapshot(); ctx.Err() == nil; {
 		latest := current.getSnapshot()
+		c.dropReceipts(previous.deployment, latest.deployment)
+		previous = latest
 		c.visits.SetReturnTTL(latest.deployment.ReturnTTL)
 		c.visits.SetEpoch(latest.settings.GetOwnersEpoch())
 		c.visits.SetLimits(latest.deployment.VisitStorage)
