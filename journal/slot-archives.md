@@ -74,7 +74,7 @@ The first version had three mechanisms: the agent's job for a slot without a lea
 | Retries | Only a reported failure lengthens the delay, to a minute at most. A transfer holds jobs back only while its proxy's connection works | Doubling after each unanswered job: a dead proxy then delayed the next one |
 | The time for which a connected slot is frozen | The host's budget: 10 s at once, then a twentieth | A pause of 20 times each save's duration, which made the second archive of 120 MB a minute late |
 
-A session that may be spliced still prevents snapshots, since its outputs bypass the relay. A busy one is not saved either.
+A session that may be spliced still prevents snapshots, since its outputs bypass the relay. A busy one is [not saved either](slot-replication.md).
 
 **Costs.** A slot's first connection is saved 1 s after its end, where the early job took 22 ms. Each pause of 2 to 4 s costs a snapshot, and the next reply two rounds with the owners. A login beside an idle first connection whose host is silent waits for that connection's failover, up to `lease_grace_period`. The link is version 6, because an earlier proxy would ignore the flag.
 
