@@ -32,12 +32,12 @@ func (s State) getReplayingWriter() string {
 // slot. It follows the member's appends, and has no effect if the log has another version, if
 // State.HasForeignArchive, or unless State.CanPublish. The log stays until SaveArchive.
 func (m *Member) SetSlot(next Slot, version uint64) {
-	m.propose(func(state *State) { state.setSlot(m.session.SessionID, next, version) })
+	m.proposeInSlot(next, func(state *State) { state.setSlot(m.session.SessionID, next, version) })
 }
 
 // SetDirtySlot is SetSlot and MarkDirty in one change.
 func (m *Member) SetDirtySlot(next Slot, version uint64) {
-	m.propose(func(state *State) {
+	m.proposeInSlot(next, func(state *State) {
 		state.setSlot(m.session.SessionID, next, version)
 		state.markDirty(m.session.SessionID, next)
 	})
@@ -64,6 +64,7 @@ func (m *Member) SetRestoredSlot(next Slot, basis State) {
 // even if the visit is dirty, and again before its first output that follows the start of a snapshot.
 func (m *Member) MarkDirty(used Slot) {
 	m.update(func() {
+		m.usedSlot = used
 		m.refreshViewsLocked() // Most calls change nothing, which only current views can show.
 		m.proposeLocked(func(state *State) { state.markDirty(m.session.SessionID, used) })
 	})

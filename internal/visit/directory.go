@@ -60,6 +60,8 @@ type entry struct {
 	members                     map[*memberConn]struct{}
 	// memberCounts has the session id as its key.
 	memberCounts map[string]int
+	// slotUserCounts counts the members by their request.UsedSlot.
+	slotUserCounts map[Slot]int
 	// keeperCount counts the members with request.KeepsVisit.
 	keeperCount int
 	// isInterrupted is set once a keeper of blobs has been lost. Those then become orphans at the expiry.
@@ -75,6 +77,7 @@ type entry struct {
 // memberConn is the owner's end of a membership.
 type memberConn struct {
 	sessionEpoch
+	usedSlot                      Slot
 	proxyName                     string
 	joinTime                      time.Time
 	directory                     *Directory
@@ -185,7 +188,7 @@ func (c *memberConn) Read() (protocol.Message, error) {
 		c.directory.endExpiredRecoveryLocked()
 		hasToken := e.holder == c
 		current := view{
-			Sequence: c.sequence, Promise: e.promise, Record: e.record, IsWriterConnected: e.isWriterConnected(),
+			Sequence: c.sequence, Promise: e.promise, Record: e.record, IsWriterConnected: e.isWriterConnected(), IsSlotUsed: e.slotUserCounts[e.record.Slot] > 0,
 			HasToken: hasToken, IsContended: hasToken && len(e.waiters) > 0, IsLocked: !hasToken && (e.holder != nil || e.awaitsWriter(c)),
 			IsAlone:        hasToken && e.record.IsSplit && len(e.memberCounts) == 1,
 			IsUnaccepted:   e.record.hasState() && e.record.Ballot == e.copiedBallot && e.promise.isAbove(e.copiedBallot),
@@ -242,6 +245,7 @@ func (c *memberConn) applyRequestLocked(next request) {
 	c.sequence = next.Sequence
 	e.applyIntent(c, next.Intent)
 	c.setKeeping(next.KeepsVisit)
+	c.setUsedSlot(next.UsedSlot)
 	c.updateOutdatedLocked()
 	d.updateExpiryLocked(e)
 	if e.record.Ballot != previousRecord.Ballot || e.promise != previousPromise {

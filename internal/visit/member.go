@@ -39,6 +39,7 @@ type Member struct {
 	// committed is the latest state that a majority of the owners is known to have accepted.
 	committed State
 	appends   appendQueue
+	usedSlot  Slot
 	// holderFailures counts the failed calls by the owner's name.
 	holderFailures       map[string]int
 	ownersRemainingBytes int64
@@ -67,6 +68,8 @@ type Status struct {
 	IsAlone bool
 	// IsWriterConnected is set while the session that may replace the visit's slot by a replay is a member.
 	IsWriterConnected bool
+	// IsSlotUsed is set while a member has a lease in the visit's slot.
+	IsSlotUsed bool
 	// AppendedVersion is that of the member's latest committed delta.
 	AppendedVersion uint64
 	// AppendErr, such as ErrConflict or ErrFull, is why all later deltas are dropped. The first of them may still commit.
@@ -275,7 +278,7 @@ func (m *Member) synchronizeLocked() {
 		HasQuorum:   m.hasQuorumLocked((*ownerLink).isAvailable),
 		IsContended: m.intent == intentHold && slices.ContainsFunc(m.owners, (*ownerLink).isContended),
 		IsAlone:     m.isAloneLocked(),
-		HasToken:    hasToken, IsWriterConnected: m.isWriterConnectedLocked(),
+		HasToken:    hasToken, IsWriterConnected: m.isWriterConnectedLocked(), IsSlotUsed: m.isSlotUsedLocked(),
 		AppendedVersion: m.appends.appendedVersion, AppendErr: m.appends.err, QueuedBytes: m.appends.queuedBytes, RemainingBytes: m.getRemainingBytesLocked(),
 	}
 	status.Version = m.committed.Version

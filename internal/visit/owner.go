@@ -147,6 +147,7 @@ func (o *ownerLink) buildRequest() request {
 		Sequence: o.sequence, ReleaseSequence: o.releaseSequence, Intent: o.intent, Epoch: m.session.Epoch,
 		Promise: m.proposal.ballot, Record: m.record, Guess: o.guess, FreedBlobs: o.freedBlobs, OwnersEpoch: m.ownersEpoch,
 	}
+	next.UsedSlot = m.usedSlot
 	next.KeepsVisit = m.keepsVisit && (m.record.hasState() || m.appends.isRunning)
 	next.HasLeft = next.KeepsVisit && m.hasLeft && m.record.hasBlobs()
 	hasOlderState := o.view != nil && o.view.Record.hasState()
@@ -165,7 +166,7 @@ func (o *ownerLink) hasUnsentChange() bool {
 	m, next, sent := o.member, o.buildRequest(), &o.sentRequest
 	carriesRecord := m.hasLeft || m.record.Ballot == m.proposal.ballot
 	return next.Sequence != sent.Sequence || next.KeepsVisit != sent.KeepsVisit || next.Promise != sent.Promise || len(o.freedBlobs) > 0 ||
-		next.HasLeft != sent.HasLeft || next.KeepsVisit && next.OwnersEpoch.ChangeID != sent.OwnersEpoch.ChangeID ||
+		next.HasLeft != sent.HasLeft || next.UsedSlot != sent.UsedSlot || next.KeepsVisit && next.OwnersEpoch.ChangeID != sent.OwnersEpoch.ChangeID ||
 		carriesRecord && next.Record.Ballot.isAbove(sent.Record.Ballot) || !slices.Equal(next.Record.Attempts, sent.Record.Attempts)
 }
 

@@ -212,6 +212,8 @@ type request struct {
 	OwnersEpoch     Epoch
 	// KeepsVisit suspends the expiry of the visit.
 	KeepsVisit bool
+	// UsedSlot is where the member's session has a lease.
+	UsedSlot Slot
 	// HasLeft tells the end of a keeper of blobs from a failure of its link.
 	HasLeft bool
 	// Promise asks the owner to accept no lower ballot.
@@ -234,6 +236,8 @@ type view struct {
 	IsLocked bool
 	// IsWriterConnected is set while the session that may replace the visit's slot is a member.
 	IsWriterConnected bool
+	// IsSlotUsed is set while a member has a lease in the visit's slot.
+	IsSlotUsed bool
 	// IsAlone tells the holder of a split visit's token that no other session is a member.
 	IsAlone bool
 	// IsUnaccepted is set if the owner may have got Record after a higher promise, by a repair.

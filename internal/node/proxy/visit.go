@@ -159,6 +159,7 @@ func (c *connection) enterVisit() error {
 		if err == nil {
 			c.visit.slot = state.Slot
 			c.visit.member.KeepVisit()
+			c.visit.member.UseSlot(state.Slot)
 			c.visit.member.MarkShared(state.Slot)
 		}
 		if !errors.Is(err, errSlotRemoved) {
@@ -233,6 +234,7 @@ func (r *relay) resumeVisit() {
 		v.member.SetSlot(v.slot, r.machine.GetLogVersion())
 	default:
 		v.member.Resume(r.owner.epoch)
+		v.member.UseSlot(v.slot)
 	}
 	if v.hasToken = r.machine.HoldsToken(); v.hasToken {
 		v.member.Hold()

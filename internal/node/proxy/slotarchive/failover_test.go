@@ -107,3 +107,27 @@ func TestSuccessorWithoutTheHandoffUndoesItsArchive(t *testing.T) {
 		}
 	})
 }
+
+func TestLoginLeavesASilentSlotOnlyAfterItsConnections(t *testing.T) {
+	const silenceDuration = 10 * time.Second
+	for _, returns := range []bool{true, false} {
+		runModel(t, 0, func(v *visitModel) {
+			member, name := v.joinVisit("idle"), v.readState().Slot
+			defer member.Leave()
+			session, err := v.openSession(v.ctx, member, name)
+			testenv.RequireNoError(v.t, err)
+			testenv.RequireNoError(v.t, v.runCommands(v.ctx, session))
+			v.expectCopy(copyBound)
+			v.setPaused(name.Decoy, true)
+			if returns {
+				time.AfterFunc(silenceDuration, func() { v.setPaused(name.Decoy, false) })
+			} else {
+				time.AfterFunc(silenceDuration, member.Leave)
+			}
+			testenv.RequireNoError(v.t, v.runConnection())
+			if after := v.readState().Slot; (after == name) != returns {
+				v.t.Errorf("the slot is %v after %v, and the host has returned: %t", after, name, returns)
+			}
+		})
+	}
+}

@@ -52,8 +52,8 @@ func Restore(ctx context.Context, member *visit.Member, targets Targets, basis v
 	return err
 }
 
-// ReplaceSilentSlot runs beside a login's open in awaited, until ctx ends. If it reports true,
-// the login must give that open up, and read the visit's state again.
+// ReplaceSilentSlot runs beside a login's open in awaited, until ctx ends. It leaves a slot that has a connection,
+// which may outlast the silence. If it reports true, the login must give that open up, and read the visit's state again.
 func ReplaceSilentSlot(ctx context.Context, member *visit.Member, targets Targets, awaited visit.Slot) (isReplaced bool, _ error) {
 	switchTime := time.Now().Add(max(minSwitchDelay, switchDelay-time.Since(member.GetBinding().StartTime)))
 	var candidate Candidate
@@ -65,7 +65,7 @@ func ReplaceSilentSlot(ctx context.Context, member *visit.Member, targets Target
 			break
 		}
 		switch {
-		case !CanRestore(status) || !targets.IsSilent(awaited.Decoy):
+		case !CanRestore(status) || status.IsSlotUsed || !targets.IsSilent(awaited.Decoy):
 		case candidate == nil:
 			var err error
 			basis = status.State
