@@ -25,7 +25,7 @@ Only the last was built.
 | | CPU a slot | Elapsed |
 |---|---|---|
 | Off | 70, 80, 71 ms | 59, 67, 59 ms |
-| On | 95, 113, 97 ms | 102, 114, 103 ms, with a fixed wait of 20 ms at the end |
+| On | 95, 113, 97 ms | 102, 114, 103 ms, with a wait of 20 ms at the end that has since been removed |
 
 That is 0.8 to 1 ms of CPU and about 0.7 ms of delay for each program, about ten times the guess. Each program causes a second event for its loader. Ignoring the loader would hide `ld.so ./payload`, so it stays.
 

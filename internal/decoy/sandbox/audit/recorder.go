@@ -20,12 +20,8 @@ import (
 	"decoysplice/internal/protocol/event"
 )
 
-const (
-	// settleDelay merges the versions of a file that is written in many steps.
-	settleDelay = time.Second
-	// deliveryDelay lets the watcher pass on the last writes of a sandbox that has ended.
-	deliveryDelay = 20 * time.Millisecond
-)
+// settleDelay merges the versions of a file that is written in many steps.
+const settleDelay = time.Second
 
 // tmpfsPaths are the writable mounts besides the root.
 var tmpfsPaths = []string{"dev", "run", "dev/shm"}
@@ -248,7 +244,7 @@ func (r *Recorder) reportUntilClosed() {
 }
 
 func (r *Recorder) reportEverything() {
-	time.Sleep(deliveryDelay)
+	r.watcher.handleQueuedWrites()
 	r.reportPrograms()
 	r.reportFiles(true)
 }

@@ -21,6 +21,8 @@ import (
 type watcher struct {
 	programGroup, writeGroup int
 	recorders                sync.Map // mount id to *Recorder
+	// writeMutex is held from each read of writeGroup until its events have been handled.
+	writeMutex sync.Mutex
 }
 
 var getWatcher = sync.OnceValues(func() (*watcher, error) {
@@ -30,29 +32,47 @@ var getWatcher = sync.OnceValues(func() (*watcher, error) {
 	var programErr, writeErr error
 	// The process limits bound the queue of programs.
 	w.programGroup, programErr = unix.FanotifyInit(flags|unix.FAN_CLASS_CONTENT|unix.FAN_REPORT_TID|unix.FAN_UNLIMITED_QUEUE, fileFlags)
-	w.writeGroup, writeErr = unix.FanotifyInit(flags|unix.FAN_CLASS_NOTIF, fileFlags)
+	w.writeGroup, writeErr = unix.FanotifyInit(flags|unix.FAN_CLASS_NOTIF|unix.FAN_NONBLOCK, fileFlags)
 	if err := errors.Join(programErr, writeErr); err != nil {
 		return nil, fmt.Errorf("create the fanotify groups: %w", err)
 	}
-	go readEvents(w.programGroup, func(file *os.File, threadID int) { go w.handleProgram(file, threadID) })
-	go readEvents(w.writeGroup, w.handleWrite)
+	go func() {
+		for {
+			readEvents(w.programGroup, func(file *os.File, threadID int) { go w.handleProgram(file, threadID) })
+		}
+	}()
+	go func() {
+		for {
+			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(w.writeGroup), Events: unix.POLLIN}}, -1) // after a signal, the queue may be empty
+			w.handleQueuedWrites()
+		}
+	}()
 	return &w, nil
 })
 
-// readEvents never returns. handle closes the file.
-func readEvents(group int, handle func(file *os.File, threadID int)) {
+// handleQueuedWrites returns once the recorders have each file that was closed before the call.
+func (w *watcher) handleQueuedWrites() {
+	w.writeMutex.Lock()
+	defer w.writeMutex.Unlock()
+	queuedSize, _ := unix.IoctlGetInt(w.writeGroup, unix.TIOCINQ) // a group supports this request
+	for queuedSize > 0 {
+		queuedSize -= max(readEvents(w.writeGroup, w.handleWrite), unix.FAN_EVENT_METADATA_LEN)
+	}
+}
+
+// readEvents returns the size of one batch. handle closes the file.
+func readEvents(group int, handle func(file *os.File, threadID int)) (size int) {
 	const batchSize = 64
-	buffer := make([]byte, batchSize*unix.FAN_EVENT_METADATA_LEN)
-	for {
-		size, _ := unix.Read(group, buffer) // an error discards the event whose file cannot be opened
-		for offset := 0; offset < size; offset += unix.FAN_EVENT_METADATA_LEN {
-			var metadata unix.FanotifyEventMetadata
-			_, _ = binary.Decode(buffer[offset:], binary.NativeEndian, &metadata) // the kernel returns whole events
-			if metadata.Fd >= 0 {
-				handle(os.NewFile(uintptr(metadata.Fd), "event"), int(metadata.Pid))
-			}
+	var buffer [batchSize * unix.FAN_EVENT_METADATA_LEN]byte
+	size, _ = unix.Read(group, buffer[:]) // an error discards the event whose file cannot be opened
+	for offset := 0; offset < size; offset += unix.FAN_EVENT_METADATA_LEN {
+		var metadata unix.FanotifyEventMetadata
+		_, _ = binary.Decode(buffer[offset:], binary.NativeEndian, &metadata) // the kernel returns whole events
+		if metadata.Fd >= 0 {
+			handle(os.NewFile(uintptr(metadata.Fd), "event"), int(metadata.Pid))
 		}
 	}
+	return size
 }
 
 // handleProgram runs while the thread waits in execve.
