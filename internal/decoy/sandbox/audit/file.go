@@ -156,7 +156,7 @@ func describeVersion(file writtenFile, path string, status *unix.Statx_t) fileVe
 func (r *Recorder) readVersion(file writtenFile, path string, isProvisional bool) fileVersion {
 	status := getStatus(file.File)
 	if !isProvisional && isVersionFinal(status) {
-		r.readVersions.addVersion(status)
+		defer r.readVersions.addVersion(status) // Until then, a program that runs it must not rely on this read.
 	}
 	version := describeVersion(file, path, status)
 	version.isProvisional, version.change.Omission = isProvisional, r.reserveContent(status)

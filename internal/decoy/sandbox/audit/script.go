@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -39,7 +40,12 @@ func (r *Recorder) openRegularFile(descriptor int, err error) (file *os.File) {
 
 // openPath resolves name, and the links in it, inside the sandbox.
 func (r *Recorder) openPath(name string) *os.File {
-	return r.openRegularFile(unix.Openat2(int(r.mounts["."].Fd()), name, &unix.OpenHow{Flags: pathFlags, Resolve: unix.RESOLVE_IN_ROOT}))
+	const attemptLimit = 100 // Any concurrent rename or mount on the host fails a path with "..".
+	descriptor, err := -1, error(unix.EAGAIN)
+	for attempt := 0; attempt < attemptLimit && errors.Is(err, unix.EAGAIN); attempt++ {
+		descriptor, err = unix.Openat2(int(r.mounts["."].Fd()), name, &unix.OpenHow{Flags: pathFlags, Resolve: unix.RESOLVE_IN_ROOT})
+	}
+	return r.openRegularFile(descriptor, err)
 }
 
 // openInputFiles returns the regular files that program has as its standard input or as arguments.
