@@ -53,7 +53,11 @@ func runCapture(command *cobra.Command, process roleProcess) error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("open capture directory %s: %w", self.Directory, err), listener.Close())
 	}
+	newestVersion := member.GetState().Version
 	member.Watch(func(state control.State) {
+		if state.Version < newestVersion { // The node may have left those settings long ago, with their retention and archive.
+			return
+		}
 		server.SetControllers(state.Deployment.Controllers)
 		server.SetNodes(state.Deployment.Captures)
 		setStorage := server.SetStorage

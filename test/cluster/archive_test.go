@@ -2,9 +2,11 @@ package cluster_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"testing"
@@ -67,5 +69,27 @@ func TestSessionsShowReadsFromTheArchive(t *testing.T) {
 	}
 	if actual := running.RunCLI(t, "sessions", "show", sessionID); len(segments) == 0 || !bytes.Equal(actual, expected) {
 		t.Errorf("after the eviction of %d segments, the session is:\n%s\nexpected:\n%s", len(segments), actual, expected)
+	}
+
+	// The settings before the archive must not return, with which a node would omit its segments or expire them.
+	keys, err := os.ReadFile(bucket.CredentialsFile)
+	testenv.RequireNoError(t, errors.Join(err, os.Remove(bucket.CredentialsFile)))
+	restartCaptures := func() {
+		for _, node := range deployment.Captures {
+			testenv.RequireNoError(t, running.Restart(node.Name))
+		}
+	}
+	restartCaptures()
+	for _, arguments := range [][]string{{"health", deployment.Captures[0].Name}, {"sessions", "list"}} {
+		testenv.WaitUntil(t, fmt.Sprintf("%q fails because of the credentials", arguments), func() bool {
+			output, err := exec.Command(running.Binary, append(arguments, "--dir", running.Directory)...).CombinedOutput()
+			return err != nil && bytes.Contains(output, []byte("archive credentials"))
+		})
+	}
+	testenv.RequireNoError(t, os.WriteFile(bucket.CredentialsFile, keys, 0o600))
+	restartCaptures()
+	running.RunCLI(t, "health", "--wait", "1m", deployment.Captures[0].Name, deployment.Captures[1].Name)
+	if actual := running.RunCLI(t, "sessions", "show", sessionID); !bytes.Equal(actual, expected) {
+		t.Errorf("with the corrected credentials, the session is:\n%s\nexpected:\n%s", actual, expected)
 	}
 }

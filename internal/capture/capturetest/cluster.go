@@ -190,6 +190,9 @@ func (n *Node) SetStorage(storage config.Storage) {
 	}
 }
 
+// TrySetStorage is SetStorage for settings that the node may reject. They do not outlast a restart.
+func (n *Node) TrySetStorage(storage config.Storage) error { return n.server.SetStorage(storage) }
+
 // Stop stops the node, if it is running, and opens its gates.
 func (n *Node) Stop() {
 	n.cancel()

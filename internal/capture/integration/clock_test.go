@@ -70,3 +70,20 @@ func TestUnconfirmedSettingsKeepTheRetentionClock(t *testing.T) {
 	}
 	attacker.requireTwoCopies(t, cluster.NewReader())
 }
+
+func TestRejectedSettingsEndTheFormerRetention(t *testing.T) {
+	cluster := startSealingCluster(t, "a", "b")
+	first := cluster.Nodes[0]
+	setStorage(config.Storage{Retention: time.Nanosecond}, first)
+	if first.TrySetStorage(config.Storage{Archive: &config.Archive{CredentialsFile: t.TempDir()}}) == nil {
+		t.Fatal("a directory was accepted as the credentials")
+	}
+	attacker := openSession(cluster.NewWriter("proxy"))
+	attacker.writeExchanges(t, 40)
+	writtenSize := cluster.Nodes[1].RequestStatus(transport.OperationStatus).StoredBytes
+	testenv.WaitUntil(t, "a pass has run", func() bool { return first.RequestStatus(transport.OperationStatus).StoredBytes < writtenSize/4 })
+	if count := countLocalSegments(first); count == 0 {
+		t.Error("the segments have expired")
+	}
+	attacker.requireTwoCopies(t, cluster.NewReader())
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -47,7 +48,8 @@ func (a *assignment) coversSettings(settings *storageSettings) bool {
 	return a != nil && a.archive == settings.archive && (a.retention == 0 || retention > 0 && retention <= a.retention)
 }
 
-// SetStorage replaces the storage settings. On an error the previous ones remain.
+// SetStorage replaces the storage settings. On an error the previous ones remain, but delete nothing more.
+// A node that has none then answers no scan, since it may have used the archive.
 func (n *Node) SetStorage(storage config.Storage) error {
 	return n.applyStorage(storage, false)
 }
@@ -67,6 +69,7 @@ func (n *Node) applyStorage(storage config.Storage, isRetentionUnknown bool) err
 		bucket, err := archive.Open(*storage.Archive)
 		if err != nil {
 			n.storageErr.Store(&err)
+			n.suspendDeletions()
 			return err
 		}
 		next.archive, next.policy.Archive, next.policy.LocalRetention = *storage.Archive, bucket, storage.Archive.LocalRetention
@@ -75,6 +78,17 @@ func (n *Node) applyStorage(storage config.Storage, isRetentionUnknown bool) err
 	n.storage.Store(next)
 	sendWakeup(n.adoptionRequests)
 	return nil
+}
+
+// suspendDeletions keeps superseded settings from expiring or evicting what the current ones would keep.
+func (n *Node) suspendDeletions() {
+	if previous := n.storage.Load(); previous != nil {
+		suspended := *previous
+		suspended.policy.Retention, suspended.policy.IsRetentionUnknown, suspended.policy.LocalRetention = 0, true, math.MaxInt64
+		n.store.SetPolicy(suspended.policy)
+		n.storage.Store(&suspended)
+		sendWakeup(n.adoptionRequests)
+	}
 }
 
 func (n *Node) maintainPeriodically(ctx context.Context) {
@@ -109,12 +123,18 @@ func (n *Node) warnAboutSpace(ctx context.Context) {
 // are assigned to it.
 func (n *Node) hasAdoptedArchive() bool {
 	settings, adopted := n.storage.Load(), n.adopted.Load()
-	return settings == nil || settings.policy.Archive == nil ||
+	if settings == nil {
+		return n.storageErr.Load() == nil
+	}
+	return settings.policy.Archive == nil ||
 		adopted.coversSettings(settings) && slices.Equal(adopted.peers, n.listArchivePeers())
 }
 
 // awaitAdoption returns an error if a scan may omit archived segments that no other node serves.
 func (n *Node) awaitAdoption(ctx context.Context) error {
+	if err := n.storageErr.Load(); err != nil && n.storage.Load() == nil {
+		return *err
+	}
 	ctx, cancel := context.WithTimeout(ctx, adoptionTimeout)
 	defer cancel()
 	for !n.hasAdoptedArchive() {
