@@ -365,13 +365,29 @@ func TestSessionThatOverlapsAThirdPartysWriteIsNotHandedOff(t *testing.T) {
 	}
 }
 
-func TestUnparsedDataNeedsNoPin(t *testing.T) {
+func TestUnparsedDataIsAnsweredOnlyAfterItsPin(t *testing.T) {
 	h := newHarness(t, Options{Retention: true})
 	h.isExternal, h.isPinPending = true, true
 	h.machine.HandleInput(protocol.Message{Kind: protocol.KindRaw, Data: []byte("write"), Command: "write"})
 	h.advanceClock(0)
 	h.printOnChannel(0, 0, "ok", 0)
-	h.expectEffects("send 0 write", "deliver ok")
+	h.expectEffects("send 0 write")
+	h.isPinPending = false
+	if h.expectEffects("deliver ok"); !h.visitStatus.HasUnloggedWrites {
+		t.Error("unparsed data counts as logged")
+	}
+}
+
+func TestUnparsedDataWithoutAReplyPinsTheVisit(t *testing.T) {
+	for _, flags := range []protocol.Flags{protocol.Interactive, protocol.Continue | protocol.Submit} {
+		h := newHarness(t, Options{Retention: true})
+		h.isExternal = true
+		h.machine.HandleInput(protocol.Message{Kind: protocol.KindRaw, Flags: flags, Command: "write"})
+		h.advanceClock(0)
+		if h.machine.HandleDisconnect(h.now, "reset"); !h.visitStatus.HasUnloggedWrites {
+			t.Errorf("unparsed data with the flags %#x has not pinned the visit", flags)
+		}
+	}
 }
 
 // newFollowedHarness returns a session whose speculative target, leg 1, has replayed a write without a check.

@@ -59,6 +59,19 @@ func (vk *visitKeeper) observeExcerpts() {
 	}
 }
 
+// observeHiddenWrite is given each input of a cheap primary, and its exchange or nil.
+func (vk *visitKeeper) observeHiddenWrite(x *exchange, input protocol.Message) {
+	if !vk.options.Retention || !vk.pool.IsExternal(vk.primary.decoy) || vk.semantics.IsReadOnly(input) {
+		return
+	}
+	if x != nil {
+		x.hasHiddenWrite = true
+	}
+	if input.Kind == protocol.KindRaw { // It has no reply whose end would confirm it.
+		vk.visit.hidden.isSet, vk.visit.hidden.isUnlogged = true, true
+	}
+}
+
 // admitHiddenWrite reports whether the visit is pinned to the primary, and the log can take the next output of x.
 func (vk *visitKeeper) admitHiddenWrite(x *exchange, output protocol.Message) bool {
 	v, h := &vk.visit, &vk.visit.hidden
@@ -105,7 +118,8 @@ func (vk *visitKeeper) logHiddenWrite(x *exchange, output protocol.Message) {
 
 // abandonHiddenWrites runs at the close. A write without a reply may still have taken effect.
 func (cl *closer) abandonHiddenWrites() {
-	if cl.tier == protocol.Cheap && cl.primary != nil && !cl.visit.isStale && slices.ContainsFunc(cl.exchanges, func(x *exchange) bool { return x.hasHiddenWrite && x.submitted }) {
+	isUnlogged := cl.visit.hidden.isUnlogged || slices.ContainsFunc(cl.exchanges, func(x *exchange) bool { return x.hasHiddenWrite && x.submitted })
+	if cl.tier == protocol.Cheap && cl.primary != nil && !cl.visit.isStale && isUnlogged {
 		cl.markUnlogged()
 	}
 }

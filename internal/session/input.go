@@ -210,9 +210,7 @@ func (dp *dispatcher) dispatchInput(head *headInput) {
 		dp.replayer.speculation.executedEnd = dp.options.Transcript.Size()
 		return
 	}
-	if x != nil && dp.options.Retention && dp.pool.IsExternal(dp.primary.decoy) && !dp.inputs.hasRaw && !dp.semantics.IsReadOnly(input) {
-		x.hasHiddenWrite = true
-	}
+	dp.keeper.observeHiddenWrite(x, input)
 	var latency time.Duration
 	if x != nil && isTimed(input) {
 		latency = dp.latency.DrawLatency(input)
