@@ -2,7 +2,10 @@ package generic
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"errors"
+	"io"
 	"net"
 
 	"decoysplice/internal/base/snapshot"
@@ -27,7 +30,7 @@ type adapter struct {
 
 // New returns the adapter for framing, which must have passed Validate.
 func New(framing Framing) protocol.Adapter {
-	return &adapter{framing: framing, newRequestScanner: compileFrame(framing.Request), newReplyScanner: compileFrame(framing.Reply)}
+	return &adapter{framing: framing, newRequestScanner: compileFrame(framing.Request, protocol.Input), newReplyScanner: compileFrame(framing.Reply, protocol.Output)}
 }
 
 // readPiece reads until the frame ends or at least minSize bytes have arrived.
@@ -65,18 +68,34 @@ type requestParser struct {
 	scanned []byte
 	// isContinued is set after the first piece of a frame.
 	isContinued bool
+	// followsReturn is set if the last piece ended a Telnet frame at a CR, whose LF or NUL may still arrive.
+	followsReturn bool
 }
 
 func (p *requestParser) ParseMessage(reader *bufio.Reader) (protocol.Message, error) {
-	minSize, flags := pieceSize, protocol.Flags(0)
-	if p.adapter.framing.Request.Telnet {
+	if p.followsReturn {
+		available, err := wire.PeekAvailable(reader)
+		if err != nil {
+			return protocol.Message{}, err
+		}
+		if p.followsReturn = false; isReturnSuffix(available[0]) {
+			return protocol.Message{Kind: KindData, Flags: protocol.Stream | protocol.Continue, Data: wire.TakeBuffered(reader, 1)}, nil
+		}
+	}
+	frame, minSize, flags := p.adapter.framing.Request, pieceSize, protocol.Flags(0)
+	if frame.Telnet {
 		minSize, flags = 1, protocol.Interactive
 	} else if p.isContinued {
 		flags = protocol.Continue
 	}
 	input, ended, err := readPiece(reader, p.current, minSize, &p.scanned)
+	if errors.Is(err, io.EOF) && frame.Type == FrameLine && p.current.getCommand() != "" {
+		// A server may run an unterminated line at the EOF. No replay repeats that, so the command is unparsed input.
+		input.Kind, ended, err = protocol.KindRaw, true, nil
+	}
 	input.Flags, p.isContinued = input.Flags|flags, !ended
 	if ended {
+		p.followsReturn = frame.Telnet && frame.Type == FrameLine && bytes.HasSuffix(input.Data, []byte("\r"))
 		input.Flags |= protocol.Submit
 		input.Command, p.current = p.current.getCommand(), p.adapter.newRequestScanner()
 	}

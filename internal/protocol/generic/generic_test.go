@@ -3,6 +3,7 @@ package generic
 import (
 	"io"
 	"net"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -80,7 +81,9 @@ func FuzzFraming(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, stream []byte, seed uint64) {
 		for _, current := range adapters {
-			protocoltest.StreamParser{Adapter: current, Direction: protocol.Input}.CheckSplit(t, stream, seed)
+			if expected, actual := readRequests(t, current, stream, 0), readRequests(t, current, stream, seed); !reflect.DeepEqual(expected, actual) {
+				t.Fatalf("seed %d on %q:\nexpected %+v\nactual   %+v", seed, stream, expected, actual)
+			}
 			protocoltest.StreamParser{Adapter: current, Direction: protocol.Output}.CheckSplit(t, stream, seed)
 		}
 	})
@@ -123,6 +126,51 @@ func TestValidateNamesTheSetting(t *testing.T) {
 	} {
 		if err := (Framing{Request: redisFrame, Reply: reply}).Validate(); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("the error is %v, expected %q", err, cause)
+		}
+	}
+}
+
+// readRequests joins the pieces of each request, including the LF or NUL that follows its CR in a later read.
+func readRequests(t *testing.T, current protocol.Adapter, stream []byte, seed uint64) []protocol.Message {
+	var inputs []protocol.Message
+	for _, input := range (protocoltest.StreamParser{Adapter: current}).ReadMessages(t, stream, seed) {
+		if last := len(inputs) - 1; last >= 0 && inputs[last].Has(protocol.Submit) && input.Has(protocol.Continue) {
+			inputs[last].Data = slices.Concat(inputs[last].Data, input.Data)
+		} else {
+			inputs = append(inputs, input)
+		}
+	}
+	return protocoltest.JoinStreams(inputs)
+}
+
+func TestRequestWithoutLineFeedIsSubmitted(t *testing.T) {
+	for _, test := range []struct {
+		sampleIndex int
+		stream      string
+		expected    []string
+	}{
+		{1, "add a\r", []string{"add a"}},
+		{1, "add a\radd b\r\x00\r\nadd c\n", []string{"add a", "add b", "", "add c"}},
+		{1, "add a\r\nadd b", []string{"add a", "raw add b"}},
+		{1, "\xff\xfd\x01", nil},
+		{2, "FEAT\r\nDELE a", []string{"FEAT", "raw DELE a"}},
+		{0, "*2\r\n$3\r\nDEL\r\n$1\r\nk", []string{"raw DEL k"}},
+		{3, "a\x02\x00b", nil},
+	} {
+		for seed := range uint64(25) {
+			var commands []string
+			var relayed []byte
+			for _, input := range readRequests(t, New(samples[test.sampleIndex].framing), []byte(test.stream), seed) {
+				if relayed = append(relayed, input.Data...); input.Kind == protocol.KindRaw {
+					input.Command = "raw " + input.Command
+				}
+				if input.Has(protocol.Submit) {
+					commands = append(commands, input.Command)
+				}
+			}
+			if !slices.Equal(commands, test.expected) || string(relayed) != test.stream {
+				t.Fatalf("seed %d relays %q as %q with the commands %q, expected %q", seed, test.stream, relayed, commands, test.expected)
+			}
 		}
 	}
 }

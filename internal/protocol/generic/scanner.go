@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+
+	"decoysplice/internal/protocol"
 )
 
 const (
@@ -27,7 +29,7 @@ type scanner interface {
 }
 
 // compileFrame returns a constructor of scanners for a valid Frame.
-func compileFrame(frame Frame) func() scanner {
+func compileFrame(frame Frame, direction protocol.Direction) func() scanner {
 	compileOptional := func(source string) *regexp.Regexp {
 		if source == "" {
 			return nil
@@ -43,7 +45,7 @@ func compileFrame(frame Frame) func() scanner {
 		case frame.Type == FramePrompt:
 			return &promptScanner{prompt: prompt}
 		case frame.Telnet:
-			return &telnetScanner{}
+			return &telnetScanner{endsAtReturn: direction == protocol.Input}
 		}
 		return &lineScanner{linePatterns: patterns, remainingElementCount: 1}
 	}
@@ -111,7 +113,12 @@ func (s *lineScanner) endLine() {
 	}
 }
 
-func (s *lineScanner) getCommand() string { return string(bytes.TrimSuffix(s.command, []byte(" "))) }
+func (s *lineScanner) getCommand() string {
+	if unterminated := bytes.TrimRight(s.line, "\r"); len(unterminated) > 0 {
+		return string(appendBounded(s.command, unterminated, maxCommandSize))
+	}
+	return string(bytes.TrimSuffix(s.command, []byte(" ")))
+}
 
 func parseCount(pattern *regexp.Regexp, line []byte) (int, bool) {
 	if pattern == nil {

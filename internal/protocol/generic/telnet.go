@@ -24,11 +24,19 @@ const (
 type telnetScanner struct {
 	state telnetState
 	line  []byte
+	// endsAtReturn is set for requests, which a terminal runs at the CR.
+	endsAtReturn bool
 }
+
+// isReturnSuffix reports whether character belongs to a CR that precedes it.
+func isReturnSuffix(character byte) bool { return character == '\n' || character == 0 }
 
 func (s *telnetScanner) scanFrame(data []byte) (size int, ended bool) {
 	for index, character := range data {
 		if s.scanByte(character) {
+			return index + 1, true
+		}
+		if s.endsAtReturn && s.state == afterCarriageReturn && (index+1 == len(data) || !isReturnSuffix(data[index+1])) {
 			return index + 1, true
 		}
 	}
