@@ -56,6 +56,33 @@ func TestEventsSurviveTheCrashOfAnAgentThatCannotLog(t *testing.T) {
 	expectCounts(t, string(c.RunCLI(t, "export", "files", "--output", t.TempDir())), map[string]int{`"size":12582912`: 1, `"partial":true`: 0})
 }
 
+func TestKnownIssueOfEventsThatEndWithTheirSpool(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	c := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}})
+	v := c.newVisitor(t, "ssh")
+	v.expectOnce(trigger, triggerReply)
+	reconnect := c.disconnectAgentFromLog(t)
+	waitUntilSpooled := func(path string) {
+		v.expectOnce("echo > "+path+"; echo done", "done")
+		testenv.WaitUntil(t, "the spool has "+path, func() bool {
+			content, _ := os.ReadFile(filepath.Join(c.Directory, "data", "agent-1", "spool.db"))
+			return bytes.Contains(content, []byte(`"path":"`+path+`"`))
+		})
+	}
+	// The first report may be in a socket, which outlives the agent, and the last may lack its acknowledgement.
+	for _, path := range []string{"/tmp/first", "/tmp/lost", "/tmp/last"} {
+		waitUntilSpooled(path)
+	}
+	testenv.RequireNoError(t, c.EraseDisk("agent-1"))
+	reconnect()
+	testenv.RequireNoError(t, c.Restart("agent-1"))
+	c.RunCLI(t, "health", "--wait", "1m")
+	v.withSource(1).expectOnce(trigger+"; echo > /tmp/later", triggerReply)
+	v.waitForExportedText(`"destfile":"/tmp/later"`, 1)
+	expectCounts(t, string(c.RunCLI(t, "export", "cowrie")), map[string]int{`"destfile":"/tmp/lost"`: 0})
+}
+
 func TestDrainOfAnAgentWaitsForItsSpool(t *testing.T) {
 	testenv.RequireRoot(t)
 	c := startCluster(t, lab.Options{AgentCount: 1, CheapCounts: map[string]int{"ssh": 3}})
