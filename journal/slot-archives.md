@@ -68,13 +68,13 @@ The first version had three mechanisms: the agent's job for a slot without a lea
 |---|---|---|
 | Who repeats the job | The slot's agent, for as long as the slot exists: every 2 s while it has a lease, every second until a departed visit is confirmed, and then after 8, 64 and 512 s. A job for a clean visit only reads its record | The owners, which know the flag. Three would send each job, a witness has no link for jobs, and none knows when a slot is idle. A notice from the relay that marks: one lost message would again lose the copy |
 | How a relay learns of a snapshot that another proxy has asked for | The host flags each session's next output, and the relay marks the visit before it delivers that. The order of the stream is the only synchronization | A handshake through the record, which a lost proxy would block. A message of its own, which would shift the positions that a takeover counts |
-| When a session marks | At an output. A key that is typed at a dead host must not end the visit | At its first input, which hid one round trip of a returning connection. Only a session that may be spliced still does that |
+| When a session marks | At an output. A key that is typed at a dead host must not end the visit | At its first input, which hid one round trip of a returning connection. |
 | A session that could fail over | It is archived too. `State.SoleWriter` keeps the log for it, and logins wait for its failover as they do for a dirty visit's | Leaving it to the replay, which may diverge, lack its transcript or find no slot. Restoring at once for a login, which would close a connection that survives otherwise |
 | After a session's end | Another snapshot, even of a clean visit. A shell writes its history then, and an archive with a running shell would show a reboot | |
 | Retries | Only a reported failure lengthens the delay, to a minute at most. A transfer holds jobs back only while its proxy's connection works | Doubling after each unanswered job: a dead proxy then delayed the next one |
 | The time for which a connected slot is frozen | The host's budget: 10 s at once, then a twentieth | A pause of 20 times each save's duration, which made the second archive of 120 MB a minute late |
 
-A session that may be spliced still prevents snapshots, since its outputs bypass the relay. A busy one is [not saved either](slot-replication.md).
+A spliced session's outputs bypass the relay, so the agent holds its first one, and each flagged one, until the relay has admitted it over the link. That costs the first spliced reply a round trip. A busy session is [not saved yet](slot-replication.md).
 
 **Costs.** A slot's first connection is saved 1 s after its end, where the early job took 22 ms. Each pause of 2 to 4 s costs a snapshot, and the next reply two rounds with the owners. A login beside an idle connection whose host is silent [waits](bugs/trace-11.md) for that connection's failover or close, up to `lease_grace_period`. The link is version 6, because an earlier proxy would ignore the flag.
 

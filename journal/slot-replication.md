@@ -83,7 +83,7 @@ An earlier build would ignore them, and restore the older archive. **So `visits.
 
 `SoleWriter` must then be set by a slot's first record, and cleared by another session's first output. That output therefore still waits for the owners once, as it does today.
 
-A spliced output passes through `relay.writeOutput` in the agent. That sends the record with `detachment.sendEvent`, and waits for the proxy's answer before it writes the output. No shell is spliced, so this comes with the databases and controllers.
+A spliced output already waits in the agent's `admittedConn` if it follows a snapshot. That request must also carry the record. No shell is spliced, so this comes with the databases and controllers.
 
 ## The model test
 
@@ -103,7 +103,7 @@ Each can land by itself, and only the third changes a reply.
 1. The scan, the `change` format and its restore. Use the scan at once, to leave out `FollowsSnapshot` if nothing has changed since the snapshot. That keeps a reader's visit clean, and saves the snapshot after most pauses.
 2. `Changes` in package `visit`, with version 3 of `visits.db`, and its model.
 3. Steps 1 to 9 of the protocol for slots without a server. `session.Machine.HandleOutput` takes `KindDelta` for an emulator's, so the relay must take these out first, and count them in the leg's position. Pace cheap replies that write to the new delay.
-4. Controllers, whose whole memory is a base of up to 18 KiB, and the wait for spliced output.
+4. Controllers, whose whole memory is a base of up to 18 KiB, also while they are spliced.
 5. Databases. They need a template that every host has, or the first write waits for a base of 0.8 to 3.9 MB. Their scan repeats until *no* file has changed, since a recovery needs one instant. `MEMORY` and unlogged tables and asynchronous commits are in no file, and keep the fallback.
 6. Measure against 5e986ed4: a reply with and without a write, in a small shell, beside 10,000 files, beside 50 MB and in each database; uploads; CPU time; and the rate of unnoticed handoffs.
 

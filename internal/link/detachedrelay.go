@@ -83,6 +83,30 @@ func (r *relay) switchOutput(transport *stream, request detachRequest, detachmen
 	if detachment.ended.Err() != nil {
 		return ErrDetached
 	}
-	r.detached, err = session.AcceptDetached(transport.getTransport(), request.Setup, detachment.sendEvent)
+	conn, err := session.AcceptDetached(transport.getTransport(), request.Setup, detachment.sendEvent)
+	if err == nil {
+		r.detached = &admittedConn{Conn: conn, detachment: detachment}
+	}
 	return err
+}
+
+// admittedConn holds an output until the client has admitted it, since the client does not see it.
+type admittedConn struct {
+	protocol.Conn
+	detachment   *Detachment
+	hasAdmission bool
+}
+
+func (c *admittedConn) Write(outputs ...protocol.Message) error {
+	for _, output := range outputs {
+		followsSnapshot := output.Has(protocol.FollowsSnapshot)
+		if (followsSnapshot || !c.hasAdmission) && !c.detachment.requestAdmission(followsSnapshot) {
+			return ErrDetached
+		}
+		c.hasAdmission, output.Flags = true, output.Flags&^protocol.FollowsSnapshot
+		if err := c.Conn.Write(output); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -19,6 +19,7 @@ import (
 //	                          <-    reply (transport; the last frame if it accepts)
 //	start (control)           ->    serves the protocol on the TCP connection
 //	                          <-    events (control)
+//	admission (control)       <->   before the first output, and before one that follows a snapshot
 //	end (control)             <->
 //
 // The server sends no raw byte before start, so none can enter the client's
@@ -51,6 +52,9 @@ type detachmentSignal struct {
 	Start bool   `json:"start,omitempty"`
 	End   bool   `json:"end,omitempty"`
 	Event []byte `json:"event,omitempty"`
+	// Admission is the server's request, and the client's consent.
+	Admission       bool `json:"admission,omitempty"`
+	FollowsSnapshot bool `json:"follows_snapshot,omitempty"`
 }
 
 // Detachment is one side's handle for the signals of a detached leg.
@@ -61,10 +65,12 @@ type Detachment struct {
 	started, ended         context.Context
 	markStarted, markEnded context.CancelFunc
 	handleEvent            func([]byte)
+	// admissions has the FollowsSnapshot of the peer's unprocessed signal with Admission.
+	admissions chan bool
 }
 
 func (c *Control) addDetachment(id string, handleEvent func([]byte)) *Detachment {
-	d := &Detachment{control: c, id: id, handleEvent: handleEvent}
+	d := &Detachment{control: c, id: id, handleEvent: handleEvent, admissions: make(chan bool, 1)}
 	d.ended, d.markEnded = context.WithCancel(c.ctx)
 	d.started, d.markStarted = context.WithCancel(d.ended)
 	c.detachments.Store(id, d)
@@ -83,15 +89,46 @@ func (c *Control) handleDetachmentSignal(frame Frame) error {
 		d.markStarted()
 	case signal.End:
 		d.markEnded()
+	case signal.Admission:
+		select {
+		case d.admissions <- signal.FollowsSnapshot:
+		default: // A server has one request at a time.
+		}
 	default:
 		d.handleEvent(signal.Event)
 	}
 	return nil
 }
 
-// Start lets the server use the connection.
-func (d *Detachment) Start() {
+// Start lets the server use the connection. Its first output, and each with protocol.FollowsSnapshot, waits
+// for a call of admitOutput, which may block. After false, the server sends nothing more.
+func (d *Detachment) Start(admitOutput func(followsSnapshot bool) bool) {
 	d.control.Send(frameDetachmentSignal, detachmentSignal{ID: d.id, Start: true})
+	go func() {
+		for {
+			followsSnapshot, isReceived := d.receiveAdmission()
+			if !isReceived || !admitOutput(followsSnapshot) {
+				return
+			}
+			d.control.Send(frameDetachmentSignal, detachmentSignal{ID: d.id, Admission: true})
+		}
+	}()
+}
+
+func (d *Detachment) receiveAdmission() (followsSnapshot, isReceived bool) {
+	select {
+	case followsSnapshot = <-d.admissions:
+		return followsSnapshot, true
+	case <-d.ended.Done():
+		return false, false
+	}
+}
+
+// requestAdmission reports false if the detachment ends first.
+func (d *Detachment) requestAdmission(followsSnapshot bool) (isAdmitted bool) {
+	d.control.Send(frameDetachmentSignal, detachmentSignal{ID: d.id, Admission: true, FollowsSnapshot: followsSnapshot})
+	_, isAdmitted = d.receiveAdmission()
+	return isAdmitted
 }
 
 func (d *Detachment) sendEvent(encoded []byte) {

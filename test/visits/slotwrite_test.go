@@ -5,10 +5,12 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/lab"
 )
@@ -118,4 +120,24 @@ func TestArchiveReplacesASuspendedSlotThatCannotBeRestored(t *testing.T) {
 	// Its open fails as on a failing disk, which shows no damage.
 	testenv.RequireNoError(t, errors.Join(os.Remove(paths[0]), os.Symlink(paths[0], paths[0])))
 	v.expectOnce("cat /tmp/f", "kept")
+}
+
+func TestSplicedVisitSurvivesTheLossOfItsHost(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	c, used, spare := startOnOneHost(t, lab.Options{CheapCounts: map[string]int{"modbus": 1}, Rules: escalatingReadRules, Sessions: config.Sessions{PacketSplice: true}})
+	v := c.newVisitor(t, "modbus")
+	socket := v.dial(1)[0]
+	v.exchangeFrame(socket, escalatingRead)
+	testenv.WaitUntil(t, "the session is spliced", func() bool {
+		match := regexp.MustCompile(`"id":"(\w+)"`).FindSubmatch(c.RunCLI(t, "sessions", "list", "--json"))
+		return match != nil && strings.Contains(string(c.RunCLI(t, "sessions", "show", "--json", string(match[1]))), `"splice"`)
+	})
+	spare.restart()
+	for _, value := range []string{"000b", "000c"} {
+		v.exchangeFrame(socket, "00010000000601060000"+value)
+		c.waitForCleanVisits(t)
+	}
+	testenv.RequireNoError(t, c.Kill(used.host))
+	expectEqual(t, v.exchangeFrame(v.dial(1)[0], readRegister), "000100000005010302000c")
 }

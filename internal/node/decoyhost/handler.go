@@ -54,9 +54,6 @@ func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn
 		if slot, err = a.resolveSlot(openContext, target.machine, request); err == nil {
 			conn, err = slot.Open(openContext, binding)
 		}
-		if session, isOpen := conn.(*slotSession); isOpen && request.Detachable {
-			session.gate.MarkDetachable()
-		}
 		if err == nil {
 			conn = a.attributeEgress(conn, request)
 		}

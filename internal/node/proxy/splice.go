@@ -166,6 +166,9 @@ func (r *relay) forwardPackets(joined *splice.Splice, detachment *link.Detachmen
 	go func() {
 		err := detachment.WaitEnd(ctx)
 		if err == nil {
+			if r.sharesMachine() {
+				r.visit.member.Leave() // No failover follows, so logins need not wait for the attacker's close.
+			}
 			select {
 			case <-ctx.Done():
 			case <-time.After(drainTimeout):
@@ -176,7 +179,7 @@ func (r *relay) forwardPackets(joined *splice.Splice, detachment *link.Detachmen
 	}()
 	r.Record(event.Splice{})
 	r.socket.log.StartFlush()
-	detachment.Start()
+	detachment.Start(r.admitSplicedOutput)
 	return joined.Forward(ctx)
 }
 

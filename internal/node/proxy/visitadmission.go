@@ -57,21 +57,33 @@ func (e *effects) AdmitOutput() bool {
 }
 
 // announceWriteLocked precedes each input of the machine. An emulator's deltas
-// report its writes, so its inputs count only if a full machine may answer them.
+// report its writes, so its inputs count only if a full machine may answer them. Only an output
+// marks the visit, since an input that a lost host never answers must not outdate the archive.
 func (r *relay) announceWriteLocked(input protocol.Message) {
 	if !r.sharesMachine() {
 		return
 	}
-	v, isFull := &r.visit, r.machine.GetTier() == protocol.Full
-	if !isFull && r.machine.IsAnswered() {
+	v := &r.visit
+	if r.machine.GetTier() != protocol.Full && r.machine.IsAnswered() {
 		v.mayHaveWritten = false
 	}
-	v.mayHaveWritten = v.mayHaveWritten || r.isDetachable() || !r.isReadOnly(input)
-	// The proxy does not see what follows a packet splice. Other sessions mark the visit at an output, since
-	// an input that a lost host never answers must not outdate the archive.
-	if isFull && r.isDetachable() {
-		r.markDirtyLocked()
+	v.mayHaveWritten = v.mayHaveWritten || !r.isReadOnly(input)
+}
+
+// admitSplicedOutput is AdmitOutput for an output that waits at the slot's agent. It blocks.
+func (r *relay) admitSplicedOutput(followsSnapshot bool) bool {
+	if !r.sharesMachine() {
+		return true
 	}
+	defer r.recoverPanic()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// The proxy does not see the inputs that follow a packet splice.
+	r.visit.mayHaveWritten, r.visit.isDirty = true, r.visit.isDirty && !followsSnapshot
+	for r.closeReason == "" && !(*effects)(r).AdmitOutput() {
+		r.progress.Wait()
+	}
+	return r.closeReason == ""
 }
 
 // countsAsWrittenLocked reports whether the session's slot may have a write. The text of an input cannot show

@@ -20,10 +20,10 @@ const (
 
 // Gate belongs to one slot. It is safe for concurrent use, and the zero value is ready.
 type Gate struct {
-	mutex                         sync.Mutex
-	sessionCount, detachableCount int
-	messageCount, snapshotCount   uint64
-	messageTime                   time.Time
+	mutex                       sync.Mutex
+	sessionCount                int
+	messageCount, snapshotCount uint64
+	messageTime                 time.Time
 	// budgetTime is when the budget will be full again.
 	budgetTime time.Time
 }
@@ -32,8 +32,8 @@ type Gate struct {
 type Session struct {
 	gate *Gate
 	// The gate's mutex guards the rest.
-	snapshotCount          uint64
-	isDetachable, isClosed bool
+	snapshotCount uint64
+	isClosed      bool
 }
 
 // OpenSession counts a session until its Close.
@@ -46,16 +46,6 @@ func (g *Gate) OpenSession() *Session {
 }
 
 func (g *Gate) recordMessageLocked() { g.messageCount, g.messageTime = g.messageCount+1, time.Now() }
-
-// MarkDetachable prevents snapshots until Close, since the outputs after a packet splice bypass the proxy's admission.
-func (s *Session) MarkDetachable() {
-	s.gate.mutex.Lock()
-	defer s.gate.mutex.Unlock()
-	if !s.isDetachable && !s.isClosed {
-		s.isDetachable = true
-		s.gate.detachableCount++
-	}
-}
 
 // RecordInput precedes each write to the slot.
 func (s *Session) RecordInput() {
@@ -81,9 +71,7 @@ func (s *Session) Close() (wasOpen bool) {
 		return false
 	}
 	s.isClosed = true
-	if s.gate.sessionCount--; s.isDetachable {
-		s.gate.detachableCount--
-	}
+	s.gate.sessionCount--
 	s.gate.recordMessageLocked()
 	return true
 }
@@ -96,7 +84,7 @@ func (g *Gate) IsOpen(useCount int) bool {
 }
 
 func (g *Gate) isOpenLocked(useCount int) bool {
-	if useCount > g.sessionCount || g.detachableCount > 0 {
+	if useCount > g.sessionCount {
 		return false
 	}
 	return g.sessionCount == 0 || time.Since(g.messageTime) >= link.SessionIdleTime && time.Until(g.budgetTime) < freezeDivisor*freezeBurst

@@ -26,8 +26,6 @@ func TestSnapshotNeedsIdleSessionsAndFlagsTheirNextOutputs(t *testing.T) {
 			t.Fatal("expected one flag for each session, and the interruption of the snapshot")
 		}
 		attempt.End()
-		first.MarkDetachable()
-		time.Sleep(time.Hour)
 		expectOpen(2, false)
 		first.Close()
 		second.Close()
