@@ -6,6 +6,8 @@ On two CPUs, 40 uploads of 25 MiB left a proxy without any standby in 74 of 102 
 The [commit protocol](commit-protocol.md) had four causes: one connection for all commits, a release for delay, a return delay of up to 6.4 s, and a release before each change of standby.
 
 The simulation had no bandwidth, no large commits and no check of who could adopt a session. With those, four scenarios failed on the old code.
+Four of six mutations of the new code then survived it, since it checked a replica only when one was adopted. It now checks at each confirmation that at most one replica
+could be adopted, and that this has every effect. That finds all six.
 
 ## The shape of the channel
 
@@ -54,6 +56,9 @@ Four cores of a shared 32-core VM, with three proxies, 30 idle sessions and the 
 | | This change | 0 | 14.1, 12.2 s | 0.02 s; 0.12 s |
 
 The runs alternate, and the machine's load average was about 50, so the times are rough. The run of 69 s had cgo and debugging output. 5e986ed4 saves the replication of most uploads in the first rows.
+
+With nine sessions typing and 40 uploads of 20 MiB on two CPUs, one proxy was stopped, killed, paused or cut off, once each. No session was lost, every upload had its size, and no reply took 2 s.
+Up to 28 sessions, about the number of uploads that had lost their owner or standby, then had no standby for 6 to 12 s.
 
 ## What remains
 

@@ -11,6 +11,6 @@ the process exits as in a crash, and the takeover follows. Dropping only that se
 
 **Cost.** Such a session cannot fail over afterwards, as after a takeover. A stop takes up to 6 s if a transfer keeps failing, and then skips the rest of its shutdown.
 
-**Remains.** A drain still withdraws the checkpoint of a session with over 8 MiB of transcript until the copy is complete.
+**The same mistake in a drain.** It withdrew such a session's checkpoint too, so a kill during the copy reset the session. The standby now keeps the state while a transcript that only a failover needs is copied.
 
-**Tests.** `TestStoppingProxyMovesASessionWithALongTranscript`, `TestStoppingProxyLeavesTheSessionsThatItCannotTransferToATakeover`.
+**Tests.** `TestStoppingProxyMovesASessionWithALongTranscript`, `TestStoppingProxyLeavesTheSessionsThatItCannotTransferToATakeover`, `TestSessionSurvivesAKillDuringTheCopyOfItsDrain`.

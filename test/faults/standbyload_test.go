@@ -53,3 +53,17 @@ func TestHealthReportsSessionsWithoutAStandby(t *testing.T) {
 	testenv.RequireNoError(t, c.Resume("proxy-2"))
 	c.RunCLI(t, "health", "proxy-1", "--wait", "1m")
 }
+
+// A drain copies the transcript, which the standby otherwise lacks beyond its first MiB.
+func TestSessionSurvivesAKillDuringTheCopyOfItsDrain(t *testing.T) {
+	t.Parallel()
+	failpoints := labtest.BuildWithFailpoints(t, uploadFailpoints...)
+	c := startCluster(t, "ssh", lab.Options{Binary: failpoints.Binary})
+	u := c.startLongTranscript()
+	failpoints.SetText("each-64-kib", "100ms")
+	c.RunCLI(t, "drain", "proxy-1")
+	testenv.WaitUntil(t, "the standby has read for 1 s", func() bool { return c.countLogLines("proxy-2", "each-64-kib") >= 10 })
+	testenv.RequireNoError(t, c.Kill("proxy-1"))
+	failpoints.Clear("each-64-kib")
+	requireUploads(t, []*uploader{u})
+}

@@ -37,16 +37,22 @@ func TestStoppingProxyGetsNoNewConnections(t *testing.T) {
 	testenv.RequireNoError(t, c.Kill(ownerName))
 }
 
+// startLongTranscript returns an idle, handed-off session of proxy-1 whose transcript exceeds one commit.
+func (c *cluster) startLongTranscript() *uploader {
+	c.RunCLI(c.t, "drain", "proxy-2", "--wait")
+	_, shell := c.connectShell()
+	c.RunCLI(c.t, "drain", "proxy-2", "--undo")
+	_, err := runCommand(shell, "echo trigger")
+	u := newUploader(c.t, shell, 32<<10, true)
+	testenv.RequireNoError(c.t, errors.Join(err, u.appendRandomBytes(10<<20)))
+	c.waitForCheckpoints(1)
+	return u
+}
+
 func TestStoppingProxyMovesASessionWithALongTranscript(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "ssh", lab.Options{})
-	c.RunCLI(t, "drain", "proxy-2", "--wait")
-	_, shell := c.connectShell()
-	c.RunCLI(t, "drain", "proxy-2", "--undo")
-	_, err := runCommand(shell, "echo trigger")
-	u := newUploader(t, shell, 32<<10, true)
-	testenv.RequireNoError(t, errors.Join(err, u.appendRandomBytes(10<<20)))
-	c.waitForCheckpoints(1)
+	u := c.startLongTranscript()
 	c.stopFirstProxy()
 	requireUploads(t, []*uploader{u})
 	if c.countLogLines("proxy-2", "took over the sessions") > 0 {

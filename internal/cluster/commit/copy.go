@@ -11,10 +11,10 @@ const (
 
 func (r *remoteReplica) needsCopy() bool {
 	s := r.session
-	if r.channel == nil || s.phase != sessionOpen || s.isSwitching {
+	if r.channel == nil || s.phase != sessionOpen || s.isSwitching || s.transfer != nil {
 		return false
 	}
-	return r == s.next || !r.isCurrent && len(s.state) > 0
+	return r == s.next || len(s.state) > 0 && (!r.isCurrent || r.logEnd < s.logEnd)
 }
 
 func (r *remoteReplica) needsLog() bool {

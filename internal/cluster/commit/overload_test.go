@@ -152,3 +152,37 @@ func TestSessionsWithoutAStandbyAreCounted(t *testing.T) {
 	w.resumeProcess("proxy1")
 	requireCount(0)
 }
+
+// checkReplicas fails the test if a term begins before a confirmed commit has arrived.
+func TestUploadsOutlastPausesOfTheirOnlyStandby(t *testing.T) {
+	w := startCluster(t, 2, 3)
+	w.byteTime = slowByteTime
+	for range 6 {
+		w.openUploads(2, 200<<10)
+		w.runFor(200 * time.Millisecond)
+		w.processes["proxy1"].isPaused = true
+		w.runFor(300 * time.Millisecond)
+		w.resumeProcess("proxy1")
+		w.runFor(300 * time.Millisecond)
+		for _, session := range w.sessions {
+			session.remainingUploadSize = 0
+		}
+		w.runFor(time.Second)
+	}
+	w.requireTakeover()
+}
+
+// The withdrawal of the state waits behind a payload, so the standby could still adopt the session.
+func TestCloseWaitsForAStandbyThatLacksQueuedRecords(t *testing.T) {
+	w := startCluster(t, 2, 3)
+	owner := w.sessions[0].getOwner()
+	owner.isIdle = true
+	w.runFor(100 * time.Millisecond)
+	logEnd := int64(len(owner.log))
+	owner.logSizes = append(owner.logSizes, len(owner.log))
+	owner.session.Commit(Commit{Log: padding, LogStart: logEnd, LogEnd: logEnd + effectSize})
+	owner.closeSession()
+	if w.runFor(time.Second); !w.sessions[0].isClosed {
+		t.Error("the close is not confirmed")
+	}
+}

@@ -70,7 +70,13 @@ func (c *connectionModel) Wake() {
 	c.world.runOn(c.batches.from, c.world.drawLatency(), func() {
 		if batch := c.channel.TakeBatch(nil); len(batch) > 0 {
 			c.batches.send(len(batch), func() {
+				previousTerm := c.receiver.term
 				c.requireNoError(c.receiver.HandleBatch(batch))
+				if c.receiver.term != previousTerm {
+					for _, stored := range c.receiver.replicas {
+						stored.effects.(*replicaModel).session.checkReplicas()
+					}
+				}
 				receiverModel{c}.Wake()
 			})
 		}
@@ -119,7 +125,9 @@ func (c *connectionModel) requireNoError(err error) {
 type receiverModel struct{ *connectionModel }
 
 func (r receiverModel) NewReplica(sessionID string) ReplicaEffects {
-	return &replicaModel{receiverModel: r, session: r.world.findSession(sessionID)}
+	added := &replicaModel{receiverModel: r, session: r.world.findSession(sessionID)}
+	added.session.replicas = append(added.session.replicas, added)
+	return added
 }
 
 func (r receiverModel) FindPayloadStore(uint64) *PayloadStore { return r.payloads }

@@ -94,7 +94,7 @@ func (r *remoteReplica) sendCommit(commit Commit) {
 	if canSend && commit.LogStart == r.logEnd {
 		r.appendLog(commit.Log, commit.LogEnd)
 	}
-	if canSend && r == s.replica && r.logEnd == commit.LogEnd {
+	if canSend && r == s.replica && (r.logEnd == commit.LogEnd || commit.IsLogOptional) {
 		r.appendState(commit.State, commit.Attachments)
 	} else {
 		r.appendState(nil, nil)

@@ -14,6 +14,8 @@ type Commit struct {
 	// LogStart, the owner is asked for the rest. A LogEnd below the previous one discards the copy.
 	Log              []byte
 	LogStart, LogEnd int64
+	// IsLogOptional lets the standby adopt State with only a prefix of the log. A transfer still needs all of it.
+	IsLogOptional bool
 }
 
 // Attachment is a buffer whose Data is the same in each commit that has its ID. It must

@@ -20,6 +20,7 @@ type sessionModel struct {
 	effects []byte
 	// owners has one element for each epoch.
 	owners   []*ownerModel
+	replicas []*replicaModel
 	isClosed bool
 	// maxPaddingSize bounds the bytes that follow each effect in the log and in its attachment, as in an upload.
 	// remainingUploadSize bounds their sum.
@@ -43,6 +44,27 @@ func (w *world) findSession(id string) *sessionModel {
 
 func (s *sessionModel) failTest(format string, arguments ...any) {
 	s.world.t.Fatalf("at %v, session %s: %s", s.world.now, s.id, fmt.Sprintf(format, arguments...))
+}
+
+// checkReplicas requires what any takeover needs, so that a fault shows without one: at most one
+// replica could be adopted now, and that has all effects.
+func (s *sessionModel) checkReplicas() {
+	adoptableCount := 0
+	s.replicas = slices.DeleteFunc(s.replicas, func(r *replicaModel) bool { return r.isEnded })
+	for _, r := range s.replicas {
+		if term := r.receiver.term; term == nil || r.channel.findBallot(term.id) == nil {
+			continue
+		}
+		for _, stored := range r.receiver.replicas {
+			if stored.effects != r || len(stored.state) == 0 {
+				continue
+			}
+			_, log, _ := bytes.Cut(stored.state[1:], []byte{0})
+			if adoptableCount++; adoptableCount > 1 || s.isClosed || len(log) < len(s.effects) {
+				s.failTest("adoptable replica %d has %d of %d bytes of effects (closed: %t)", adoptableCount, len(log), len(s.effects), s.isClosed)
+			}
+		}
+	}
 }
 
 func (s *sessionModel) getOwner() *ownerModel { return s.owners[len(s.owners)-1] }
@@ -126,6 +148,9 @@ func (o *ownerModel) runStep() {
 		commit = Commit{State: buildState(o.log, false), Attachments: commit.Attachments}
 	case choice == 2:
 		commit.Log, commit.LogStart = nil, commit.LogEnd
+	case choice < 10:
+		commit.State, commit.IsLogOptional = buildState(o.log, false), true
+		commit.Log, commit.LogStart = nil, commit.LogEnd
 	}
 	o.sentLogSize = int(commit.LogEnd)
 	o.session.Commit(commit)
@@ -156,6 +181,7 @@ func (o *ownerModel) HandleConfirmed(number uint64) {
 		s.effects = confirmed
 		s.longestStall, s.effectTime = max(s.longestStall, s.world.now-s.effectTime), s.world.now
 	}
+	s.checkReplicas()
 }
 
 func (o *ownerModel) HandleLoss() {
@@ -226,7 +252,7 @@ func (r *replicaModel) Adopt(adoption Adoption, finish func()) {
 		s.failTest("the adopted state has %d bytes of effects, expected %d, so an input would run twice", len(log), len(s.effects))
 	case !bytes.Equal(adoption.State, buildState(log, hasLog)) || !bytes.HasPrefix(s.getOwner().log, log):
 		s.failTest("the adopted state is no commit's")
-	case hasLog && !bytes.Equal(r.log, log):
+	case hasLog && !bytes.Equal(r.log, log) || !bytes.HasPrefix(log, r.log):
 		s.failTest("the adopted log differs from the owner's")
 	}
 	expected := listAttachments(log)

@@ -12,9 +12,9 @@ type transfer struct {
 	deadline time.Duration
 }
 
-// CanTransfer reports whether an available standby has the latest state, or is being sent it.
+// CanTransfer reports whether an available standby has the latest state and log, or is being sent them.
 func (s *Session) CanTransfer() bool {
-	return s.phase == sessionOpen && s.transfer == nil && s.replica.isCurrent && s.replica.channel.IsUsable()
+	return s.phase == sessionOpen && s.transfer == nil && s.replica.isCurrent && s.replica.logEnd == s.logEnd && s.replica.channel.IsUsable()
 }
 
 // Transfer offers the session to its standby. Unless it fails at once, HandleLoss

@@ -256,8 +256,8 @@ func (r *relay) encodeCheckpointLocked(next *pendingCommit) error {
 // encodeTranscriptLocked omits a transcript that is useless, or that costs more than a failover of a slot is worth.
 func (r *relay) encodeTranscriptLocked(next *pendingCommit) (err error) {
 	e, size := &r.commits.encoder, r.transcript.Size()
-	switch isLarge := size > replicatedTranscriptLimit && r.machine.GetTier() == protocol.Full; {
-	case r.machine.IsPinned(), isLarge && !r.commits.transfer.needsTranscript(size):
+	switch next.IsLogOptional = size > replicatedTranscriptLimit && r.machine.GetTier() == protocol.Full; {
+	case r.machine.IsPinned(), next.IsLogOptional && !r.commits.transfer.needsTranscript(size):
 	case size-e.logEnd > commitLogLimit:
 		next.LogStart, next.LogEnd = size, size
 	default:

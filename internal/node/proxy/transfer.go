@@ -55,7 +55,7 @@ type ownership struct {
 type transferState struct {
 	// isPlanned gives the standby even a long transcript.
 	isPlanned bool
-	// isUrgent omits a transcript whose copy would take the place of the standby's checkpoint for a while.
+	// isUrgent omits a transcript that needs a copy in the background, for which a stop has no time.
 	isUrgent bool
 	// confirmed, if not nil, makes the next commit the last one, and gets its outcome.
 	confirmed chan error
