@@ -25,7 +25,8 @@ func (cv *conversation) recordHalfClose(channelNumber uint32) {
 
 // isReproducible reports whether a new follower in the primary's tier may match.
 func (cv *conversation) isReproducible() bool {
-	return cv.pinCause == "" && (cv.tier == protocol.Full || !cv.visit.status.HasHiddenWrites) && cv.failover.divergenceCount < peerDivergenceLimit
+	return cv.pinCause == "" && (cv.tier == protocol.Full || !cv.visit.status.HasHiddenWrites && !cv.written.isIncomplete) &&
+		cv.failover.divergenceCount < peerDivergenceLimit
 }
 
 // beginHold escalates the session. A hold that is in progress changes only if

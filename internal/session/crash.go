@@ -11,7 +11,7 @@ const cheapFailureLimit = 2
 // that no emulator reproduces. It reports whether the failover must wait for that handoff.
 func (fd *failoverDriver) escalateAfterCrashes() (isWaiting bool) {
 	startTime := fd.failover.deadline - failoverTimeout
-	hasEmulator := fd.failures.failureCount+fd.failover.lostCount < cheapFailureLimit && fd.isReproducible()
+	hasEmulator := fd.failures.failureCount+fd.failover.lostCount < cheapFailureLimit && fd.isReproducible() && !fd.failover.lacksUnwrittenDecoy
 	if fd.tier == protocol.Full || hasEmulator || !fd.isHandoffPossible() || fd.now >= startTime+fd.options.UnsupportedTimeout {
 		return false
 	}

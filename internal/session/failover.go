@@ -40,6 +40,8 @@ type failoverState struct {
 	// had reached a decoy. Earlier ones may share the fault of the last failure.
 	lostCount  int
 	firstLegID LegID
+	// lacksUnwrittenDecoy is set once a replacement that had to avoid writtenDecoys has reached no decoy.
+	lacksUnwrittenDecoy bool
 	// isFirst is set if the failed primary never reached a decoy.
 	isFirst bool
 	// hangOffset is the transcript's size at the last replay for detectHang. Each command gets one.

@@ -32,7 +32,7 @@ type LegID int
 // Effects performs the machine's decisions. No method blocks or calls back
 // into the machine.
 type Effects interface {
-	// OpenLeg connects to a decoy of tier, preferably none in exclude. The
+	// OpenLeg connects to a decoy of tier, but to none in exclude. The
 	// caller reports the outcome with HandleLegOpened or HandleLegClosed.
 	OpenLeg(id LegID, tier protocol.Tier, speculative bool, exclude []string)
 	// ClaimLeg protects a speculative leg from eviction. The caller reports the

@@ -30,6 +30,8 @@ type leg struct {
 	ended                  bool
 	hasInput, hasHalfClose bool
 	allowsParallelReplay   bool
+	// hasSentWrite is set by the write that added decoy to writtenDecoys.
+	hasSentWrite bool
 	// successorEpoch is the epoch of the commit that replaced a former primary.
 	successorEpoch uint32
 	// verifier is nil for a first primary, which has nothing to translate.
@@ -127,6 +129,9 @@ func (cv *conversation) openLeg(l *leg) {
 	if l.role == roleReplacement {
 		exclude = append(exclude, cv.failover.divergedDecoys...)
 	}
+	if l.tier == protocol.Cheap {
+		exclude = append(exclude, cv.written.names...)
+	}
 	for _, other := range cv.legs {
 		// A new connection to a straggler's decoy is not behind the late reply,
 		// but three distinct decoys come first.
@@ -217,6 +222,7 @@ func (cv *conversation) sendInput(l *leg, input protocol.Message, isIsolated boo
 	if l.tier == protocol.Full && l.isFollower() && input.Has(protocol.Interactive) {
 		input = l.reproduceEditing(input)
 	}
+	cv.written.observeSentInput(l, input)
 	l.startProbe(input, isIsolated)
 	l.sendMessage(input)
 }

@@ -109,7 +109,7 @@ func (lf *legFailures) failLeg(l *leg, err error) {
 			lf.failover.firstLegID = lf.nextLegID
 		}
 		if role == roleReplacement && !l.isOpen() {
-			lf.failover.divergedDecoys = nil
+			lf.failover.divergedDecoys, lf.failover.lacksUnwrittenDecoy = nil, len(lf.written.names) > 0
 		}
 		lf.failover.retry.recordFailure(lf.now)
 	}

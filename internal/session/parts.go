@@ -36,6 +36,7 @@ type conversation struct {
 	visit    visitState
 	refusals refusalState
 	log      deltaLog
+	written  writtenDecoys
 
 	// closeReason is set once the conversation is over.
 	closeReason string

@@ -72,7 +72,9 @@ type mismatch struct {
 
 func (rp *replayer) replayFollowers() {
 	for _, l := range rp.legs {
-		if l.isFollower() && l.isOpen() && l.role != roleReserved {
+		if l.isFollower() && rp.written.hasOtherWriter(l) {
+			rp.releaseFollower(l)
+		} else if l.isFollower() && l.isOpen() && l.role != roleReserved {
 			rp.handoff.claimLeg(l)
 			rp.verifyDeltas(l)
 			rp.replayTranscript(l)

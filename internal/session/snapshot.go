@@ -44,6 +44,9 @@ const takeoverLegIDStep = 1024
 func (m *Machine) HandleTakeover(now time.Duration) {
 	gap := max(now-m.now, 0)
 	m.now, m.nextLegID, m.undeliveredSize = m.now+gap, m.nextLegID+takeoverLegIDStep, 0
+	if len(m.written.names) > 0 && (m.voters.targetCount > 0 || m.primary == nil) {
+		m.written.isIncomplete = true
+	}
 	for _, l := range m.legs {
 		l.unsentSize = 0
 		l.replay.progressTime += gap
