@@ -12,7 +12,8 @@ const cheapFailureLimit = 2
 func (fd *failoverDriver) escalateAfterCrashes() (isWaiting bool) {
 	startTime := fd.failover.deadline - failoverTimeout
 	hasEmulator := fd.failures.failureCount+fd.failover.lostCount < cheapFailureLimit && fd.isReproducible() && !fd.failover.lacksUnwrittenDecoy
-	if fd.tier == protocol.Full || hasEmulator || !fd.isHandoffPossible() || fd.now >= startTime+fd.options.UnsupportedTimeout {
+	hasTimedOut := fd.now >= startTime+fd.options.UnsupportedTimeout && !fd.failover.lacksUnwrittenDecoy
+	if fd.tier == protocol.Full || hasEmulator || !fd.isHandoffPossible() || hasTimedOut {
 		return false
 	}
 	target, hasTried := fd.legs.findRole(roleTarget), fd.handoff.phase != phaseNone && fd.handoff.holdStart >= startTime

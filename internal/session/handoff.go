@@ -125,6 +125,8 @@ func (hd *handoffDriver) manageTargets() {
 		hd.applyProgressRule(&h.contest, roleTarget, h.phase.isHolding())
 	case h.phase.isHolding() && hd.now < h.retry.nextTime:
 		hd.scheduleWakeup(h.retry.nextTime)
+	case h.phase == phaseLate && hd.primary == nil && hd.failover.lacksUnwrittenDecoy && hd.now >= h.retry.nextTime:
+		hd.openFollower(roleTarget)
 	// An idle session does not retry, or evicted followers would compete for slots for ever.
 	case h.phase.isHolding() || hd.legs.findRole(roleReserved) == nil && hd.needsReplay() && hd.inputs.activityTime >= h.retry.nextTime:
 		hd.openFollower(roleTarget)

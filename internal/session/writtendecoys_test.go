@@ -111,3 +111,28 @@ func TestWritesAreNotReplayedWhereALostProxysVotersMayHaveRun(t *testing.T) {
 	})
 	h.expectEffects("close 0", "open 1025 full")
 }
+
+func TestSessionWithoutAnUnwrittenServerTakesASlotThatIsFreeLater(t *testing.T) {
+	h := failWrittenPrimary(t, func(h *harness) {
+		h.submitCommand("read")
+		h.expectEffects("send 0 read")
+	})
+	for h.now < failoverTimeout/2 {
+		h.advanceClock(100 * time.Millisecond)
+		for _, l := range h.machine.legs {
+			h.machine.HandleLegClosed(h.now, l.id, errDecoyCrashed)
+		}
+	}
+	for h.machine.legs.findRole(roleTarget) == nil && h.now < failoverTimeout {
+		h.advanceClock(100 * time.Millisecond)
+	}
+	target := h.machine.legs.findRole(roleTarget)
+	if h.effects = nil; target == nil {
+		t.Fatal("the session has not asked for a slot again")
+	}
+	h.isExternal = false // The slot is a bundled one, which needs no replay to detect a hang.
+	h.openLeg(target.id)
+	h.expectEffects(fmt.Sprintf("send %d write", target.id))
+	h.sendReply(target.id, "ok")
+	h.expectEffects(fmt.Sprintf("send %d read", target.id), fmt.Sprintf("commit decoy%d handoff", target.id), fmt.Sprint("close ", target.id+1))
+}
