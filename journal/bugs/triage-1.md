@@ -6,13 +6,14 @@ Found by an independent tester (a model). After `echo ... > a; sh a; > a`, no pa
 
 **Cause.** The recorder reads a written file a second after its close, and read only an executable earlier.
 
-**Fix.** While a thread waits in `execve`, the recorder also reads each changed file that is its standard input or one of its first 16 arguments. An interpreter's files count as having run.
-Those of any other program, up to 64 KiB, are provisional: they are reported only if the file has lost that content a second later, within the path's 8 versions. That covers `cat a | sh` and a renamed shell.
+**Fix.** While a thread waits in `execve`, the recorder also reads each changed file that is its standard input or one of its first 16 arguments. An interpreter's first file counts as having run, unless its program is on the command line.
+Any other, up to 64 KiB, are provisional: they are reported only if the file has lost that content a second later, within the path's 8 versions. That covers `cat a | sh` and a renamed shell.
 A version whose change time is in the current clock tick is read again, since another write could keep that time. A version that exceeds the 16 MiB of a second is reported by name and size, or counted.
 
 | Option | Result |
 |---|---|
 | Report every named file at once | Rejected by reading: `chmod +x a` would record the mode before the change, and `tail log` in a loop would use up the visit's 2,000 versions |
+| Take every file of an interpreter for a script | Built first. A tester (a model) showed that `perl -ne ... list` in a loop over a growing file of 1.3 MB then used the visit's 64 MiB in 7 s |
 | Read each file at its close event | The event is asynchronous, so the next truncation can precede the read |
 | `FAN_OPEN_PERM` on the mounts, with an ignore mark for each unchanged file | Not built. It would also cover `source`, but each first open of any file would wait for the host, as in `grep -r` |
 

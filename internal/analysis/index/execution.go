@@ -3,7 +3,6 @@ package index
 import (
 	"cmp"
 	"path"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -23,9 +22,6 @@ const (
 	maxRunDelay = 24 * time.Hour
 )
 
-// inlineProgramOption matches an interpreter's name and an option that supplies the program, so that later arguments are data.
-var inlineProgramOption = regexp.MustCompile(`^((perl|ruby|node|lua)[\d.]* -[0-9alnpw]*e|perl[\d.]* -[0-9alnpw]*E|python[\d.]* -[BEISsu]*[cm]|php[\d.]* -r)`)
-
 // listRunPaths returns the path of program, and that of the script which it interprets.
 func listRunPaths(program event.Program) []string {
 	paths := []string{program.Path}
@@ -34,7 +30,7 @@ func listRunPaths(program event.Program) []string {
 	}
 	for _, argument := range program.Arguments[min(1, len(program.Arguments)):] {
 		switch {
-		case argument == "-c" || argument == "-n" || argument == "-s", inlineProgramOption.MatchString(path.Base(program.Path) + " " + argument):
+		case argument == "-n" || argument == "-s", program.IsInlineOption(argument):
 			return paths
 		case strings.HasPrefix(argument, "-") || argument == "sh":
 		case path.IsAbs(argument):

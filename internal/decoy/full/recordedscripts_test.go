@@ -59,10 +59,14 @@ func TestOverwrittenScriptsAreRecorded(t *testing.T) {
 }
 
 func TestReadsOfAGrowingFileAddNoVersions(t *testing.T) {
-	changes, _ := recordFiles(t, "exec 3> log; for n in $(seq 20); do echo $n >&3; wc log; done; exec 3>&-")
-	// A scan at the end of the first second can find the file, but not each of its 20 versions.
-	if len(changes) == 0 || len(changes) > 2 {
-		t.Errorf("the file has %d reports, expected 1 or 2", len(changes))
+	for _, reader := range []string{"wc log", "perl -ne 1 log", "sh /etc/profile log", "sh /etc/profile < log", "sh -c : < log"} {
+		t.Run(reader, func(t *testing.T) {
+			changes, _ := recordFiles(t, "exec 3> log; for n in $(seq 20); do echo $n >&3; "+reader+"; done; exec 3>&-")
+			// A scan at the end of the first second can find the file, but not each of its 20 versions.
+			if len(changes) == 0 || len(changes) > 2 {
+				t.Errorf("the file has %d reports, expected 1 or 2", len(changes))
+			}
+		})
 	}
 }
 

@@ -52,6 +52,14 @@ var interpreterName = regexp.MustCompile(`^(?:(?:ba|da|a|k|z)?sh|busybox|python|
 // IsInterpreter reports whether Path has the name of a program that runs scripts.
 func (p Program) IsInterpreter() bool { return interpreterName.MatchString(path.Base(p.Path)) }
 
+// inlineProgramOption matches an interpreter's name and an option that supplies the program, so that later arguments are data.
+var inlineProgramOption = regexp.MustCompile(`^((perl|ruby|node|lua)[\d.]* -[0-9alnpw]*e|perl[\d.]* -[0-9alnpw]*E|python[\d.]* -[BEISsu]*[cm]|php[\d.]* -r)`)
+
+// IsInlineOption reports whether argument makes an interpreter take its program from the command line.
+func (p Program) IsInlineOption(argument string) bool {
+	return argument == "-c" || inlineProgramOption.MatchString(path.Base(p.Path)+" "+argument)
+}
+
 // FileChange is one version of a regular file that was created or changed.
 type FileChange struct {
 	Origin

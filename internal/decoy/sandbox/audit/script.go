@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -48,28 +49,29 @@ func (r *Recorder) openPath(name string) *os.File {
 	return r.openRegularFile(descriptor, err)
 }
 
-// openInputFiles returns the regular files that program has as its standard input or as arguments.
-func (r *Recorder) openInputFiles(program event.Program, threadID int) []*os.File {
-	files := []*os.File{r.openRegularFile(unix.Open(fmt.Sprintf("/proc/%d/fd/0", threadID), pathFlags, 0))}
-	arguments := program.Arguments[min(1, len(program.Arguments)):]
-	for _, name := range arguments[:min(inputFileLimit, len(arguments))] {
-		if !path.IsAbs(name) {
+// preserveInputFiles takes the first file among an interpreter's arguments, or else its standard input, for its script.
+// Any other file may be passed on to an interpreter, as in "cat FILE | sh", or be the script of one under another name.
+func (r *Recorder) preserveInputFiles(program event.Program, threadID int) {
+	arguments := program.Arguments[:min(1+inputFileLimit, len(program.Arguments))]
+	isShellApplet := func(argument string) bool { return strings.HasSuffix(argument, "sh") }
+	needsScript := program.IsInterpreter() && (path.Base(program.Path) != "busybox" || slices.ContainsFunc(arguments[:min(2, len(arguments))], isShellApplet))
+	preserveFile := func(file *os.File) {
+		if file == nil {
+			return
+		}
+		defer file.Close()
+		if status := getStatus(file); (needsScript || status.Size <= smallFileSize) && !r.isServerFile(r.getPath(file), status) {
+			r.preserveUnreadFile(writtenFile{File: file, origin: program.Origin}, !needsScript)
+		}
+		needsScript = false
+	}
+	for _, name := range arguments[min(1, len(arguments)):] {
+		if needsScript = needsScript && !program.IsInlineOption(name); !path.IsAbs(name) {
 			name = program.Directory + "/" + name
 		}
-		files = append(files, r.openPath(name))
+		preserveFile(r.openPath(name))
 	}
-	return slices.DeleteFunc(files, func(file *os.File) bool { return file == nil })
-}
-
-// preserveInputFiles takes each file of an interpreter for its script. Another program may
-// pass a file on to an interpreter, as in "cat FILE | sh", or be one under another name.
-func (r *Recorder) preserveInputFiles(program event.Program, threadID int) {
-	for _, file := range r.openInputFiles(program, threadID) {
-		if status := getStatus(file); (program.IsInterpreter() || status.Size <= smallFileSize) && !r.isServerFile(r.getPath(file), status) {
-			r.preserveUnreadFile(writtenFile{File: file, origin: program.Origin}, !program.IsInterpreter())
-		}
-		file.Close()
-	}
+	preserveFile(r.openRegularFile(unix.Open(fmt.Sprintf("/proc/%d/fd/0", threadID), pathFlags, 0)))
 }
 
 // preserveUnreadFile reads file now, if the visit has changed it since its last read.
