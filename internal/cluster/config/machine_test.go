@@ -53,3 +53,29 @@ func TestProtocolsShareASlotOnlyIfEachDecoyCan(t *testing.T) {
 		}
 	}
 }
+
+func TestAddedDecoyTakesOnlyTheVisitsWhoseMachineItCanShow(t *testing.T) {
+	listeners := []protocol.Listener{{Port: 23, Protocol: "telnet"}, {Port: 25, Protocol: "smtp"}, {Port: 3306, Protocol: "mysql"}}
+	plain, varied, shared := protocol.Binding{}, protocol.Binding{IsVaried: true}, protocol.Binding{VisitProtocol: "ssh", Listeners: listeners}
+	external := DecoyHost{External: &External{Services: map[string]ExternalService{"ssh": {}, "mysql": {}}}}
+	for index, test := range []struct {
+		host     DecoyHost
+		member   Decoy
+		binding  protocol.Binding
+		expected bool
+	}{
+		{external, Decoy{Tier: protocol.Full}, plain, true},
+		{external, Decoy{Tier: protocol.Full}, varied, false},
+		{external, Decoy{Tier: protocol.Cheap}, shared, false},
+		{DecoyHost{VM: &VM{Whole: true}}, Decoy{Tier: protocol.Full}, varied, false},
+		{DecoyHost{VM: &VM{}}, Decoy{Tier: protocol.Full, Protocols: []string{"ssh"}}, varied, true},
+		{DecoyHost{}, Decoy{Tier: protocol.Full, Protocols: []string{"ssh"}}, shared, false},
+		{DecoyHost{}, Decoy{Tier: protocol.Full, Protocols: []string{"mysql"}}, shared, false},
+		{DecoyHost{}, Decoy{Tier: protocol.Full, Protocols: []string{"ssh", "mysql"}}, shared, true},
+		{DecoyHost{}, Decoy{Tier: protocol.Cheap, Protocols: []string{"ssh"}}, shared, true},
+	} {
+		if test.host.Decoys = []Decoy{test.member}; test.host.CanShowMachine(test.member, &test.binding) != test.expected {
+			t.Errorf("case %d is %t, expected %t", index, !test.expected, test.expected)
+		}
+	}
+}
