@@ -50,6 +50,7 @@ func TestGate(t *testing.T) {
 				t.Run("lost segment/before the accept", func(t *testing.T) { checkLossBeforeAccept(t, running) })
 			}
 			t.Run("paused capture node", func(t *testing.T) { checkPausedCaptureNode(t, running, dialService(t, running, "smtp", false)) })
+			t.Run("fragments", func(t *testing.T) { checkFragmentedInput(t, running) })
 			t.Run("reused tuple", func(t *testing.T) { checkReusedTuple(t, running) })
 			t.Run("backpressure", func(t *testing.T) { checkBackpressure(t, running) })
 			t.Run("killed proxy", func(t *testing.T) { checkKilledProxy(t, running) })

@@ -23,10 +23,17 @@ const (
 
 // buildIngressProgram assembles the filter that gives orderedPriority to a pure
 // ACK, and to any segment that is in order and follows no delayed one. Other payload gets
-// the packet type multicast, which TCP discards. Only the rule that queues it restores the type,
-// so no socket receives it while another program has removed that rule.
+// the packet type multicast, which TCP discards. Only the chain that queues it restores the type,
+// so no socket receives it while another program has removed that chain's rules.
 func buildIngressProgram(indexes, states *ebpf.Map) asm.Instructions {
-	return slices.Concat(emitNetworkParser(), emitTCPParser(),
+	// A fragment or an extension header hides the TCP header. The queue follows the reassembly.
+	const fragmentOffset, fragmentMask = 6, 0x3fff
+	checkIPv4 := asm.Instructions{
+		asm.LoadMem(asm.R0, asm.RFP, stackPacket+fragmentOffset, asm.Half), asm.HostTo(asm.BE, asm.R0, asm.Half),
+		asm.JSet.Imm(asm.R0, fragmentMask, "require_queue"),
+	}
+	checkIPv6 := asm.Instructions{asm.JEq.Imm(asm.R0, unix.IPPROTO_ICMPV6, "pass"), asm.JEq.Imm(asm.R0, unix.IPPROTO_UDP, "pass"), asm.JNE.Imm(asm.R0, unix.IPPROTO_TCP, "require_queue")}
+	return slices.Concat(emitNetworkParser(checkIPv4, checkIPv6), emitTCPParser(),
 		emitBlock("lookup", emitFlagJump(rawtcp.FIN|rawtcp.RST, "find_flow")),
 		emitPayloadSize(asm.R1),
 		asm.Instructions{asm.JEq.Imm32(asm.R1, 0, "ordered")},

@@ -71,7 +71,8 @@ const verdictPass, verdictDrop = 0, 2
 //	other, above the watermark   report; pass with the watermark as its ACK
 func buildProgram(indexes, states, reports *ebpf.Map) asm.Instructions {
 	clearMark := asm.Instructions{asm.Mov.Imm(asm.R0, 0), asm.StoreMem(asm.R1, contextMark, asm.R0, asm.Word)}
-	return slices.Concat(clearMark, emitNetworkParser(), emitTCPParser(), emitFlowLookup(indexes, states), emitDecision(), emitClamp(), emitSentRecord(), emitExits(reports))
+	dropIPv6Fragment := asm.Instructions{asm.JEq.Imm(asm.R0, unix.IPPROTO_FRAGMENT, "drop")}
+	return slices.Concat(clearMark, emitNetworkParser(nil, dropIPv6Fragment), emitTCPParser(), emitFlowLookup(indexes, states), emitDecision(), emitClamp(), emitSentRecord(), emitExits(reports))
 }
 
 func emitStackAddress(register asm.Register, offset int32) asm.Instructions {
@@ -116,8 +117,9 @@ func encodeEtherType(etherType uint16) int32 {
 	return int32(binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, etherType)))
 }
 
-// emitNetworkParser fills stackPacket, the key's addresses and tcpOffsetRegister.
-func emitNetworkParser() asm.Instructions {
+// emitNetworkParser fills stackPacket, the key's addresses and tcpOffsetRegister. It runs checkIPv4 for
+// each TCP packet of IPv4, and checkIPv6 for each packet of IPv6, which must keep the next header in R0.
+func emitNetworkParser(checkIPv4, checkIPv6 asm.Instructions) asm.Instructions {
 	entry := asm.Instructions{asm.Mov.Reg(contextRegister, asm.R1), asm.Mov.Imm(asm.R0, 0)}
 	for offset := int16(stackKey); offset < 0; offset += 8 {
 		entry = append(entry, asm.StoreMem(asm.RFP, offset, asm.R0, asm.DWord))
@@ -138,6 +140,9 @@ func emitNetworkParser() asm.Instructions {
 			asm.JNE.Imm(asm.R0, encodeEtherType(unix.ETH_P_IP), "pass"),
 			asm.LoadMem(asm.R0, asm.RFP, stackPacket+9, asm.Byte),
 			asm.JNE.Imm(asm.R0, unix.IPPROTO_TCP, "pass"),
+		},
+		checkIPv4,
+		asm.Instructions{
 			// The kernel echoes some IP options of a SYN, so the length varies.
 			asm.LoadMem(tcpOffsetRegister, asm.RFP, stackPacket, asm.Byte),
 			asm.And.Imm(tcpOffsetRegister, 0xf),
@@ -151,7 +156,9 @@ func emitNetworkParser() asm.Instructions {
 		asm.Instructions{
 			asm.Ja.Label("tcp"),
 			asm.LoadMem(asm.R0, asm.RFP, stackPacket+6, asm.Byte).WithSymbol("ipv6"),
-			asm.JEq.Imm(asm.R0, unix.IPPROTO_FRAGMENT, "drop"),
+		},
+		checkIPv6,
+		asm.Instructions{
 			asm.JNE.Imm(asm.R0, unix.IPPROTO_TCP, "pass"),
 			asm.Mov.Imm(tcpOffsetRegister, ethernetSize+40),
 		},

@@ -52,6 +52,7 @@ func (g *Gate) installRules(outputVerdict nftrule.Clause) error {
 		input.AddRule(nftrule.MatchMeta(expr.MetaKeyPRIORITY, orderedPriority), restoreType, nftrule.Accept)
 		matchACK := nftrule.MatchAnyBit(nftrule.LoadPayload(expr.PayloadBaseTransportHeader, tcpFlags, 1), []byte{byte(rawtcp.ACK)})
 		input.AddRule(nftrule.MatchInput(g.device), nftrule.MatchTransport(unix.IPPROTO_TCP), matchACK, restoreType, rawtcp.Enqueue(inputQueueNumber))
+		input.AddRule(nftrule.MatchInput(g.device), restoreType)
 	})
 }
 
