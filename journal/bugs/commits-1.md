@@ -11,6 +11,9 @@ the process exits as in a crash, and the takeover follows. Dropping only that se
 
 **Cost.** Such a session cannot fail over afterwards, as after a takeover. A stop takes up to 6 s if a transfer keeps failing, and then skips the rest of its shutdown.
 
+**A drained standby** (rs-3, by a second tester, a model). The first fix left sessions only to a standby that accepted transfers, although a drained one takes over too.
+An acknowledgement now tells a stopping standby from a drained one. The test of the close had used a drained standby, and now uses a stopping one.
+
 **The same mistake in a drain.** It withdrew such a session's checkpoint too, so a kill during the copy reset the session. The standby now keeps the state while a transcript that only a failover needs is copied.
 
-**Tests.** `TestStoppingProxyMovesASessionWithALongTranscript`, `TestStoppingProxyLeavesTheSessionsThatItCannotTransferToATakeover`, `TestSessionSurvivesAKillDuringTheCopyOfItsDrain`.
+**Tests.** `TestStoppingProxyMovesASessionWithALongTranscript`, `TestStoppingProxyLeavesTheSessionsThatItCannotTransferToATakeover`, `TestSessionSurvivesAKillDuringTheCopyOfItsDrain`, `TestStoppingProxyLeavesItsSessionsToADrainedStandby`.

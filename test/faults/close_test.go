@@ -15,6 +15,7 @@ import (
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/lab"
+	"decoysplice/internal/lab/labtest"
 )
 
 func sendFINs(t *testing.T, clients []*client) {
@@ -110,15 +111,29 @@ func TestStoppingProxyGivesItsSessionsAway(t *testing.T) {
 	}
 }
 
-func TestStoppingProxyClosesTheSessionsThatItsStandbyRefuses(t *testing.T) {
+func TestStoppingProxyLeavesItsSessionsToADrainedStandby(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "smtp", lab.Options{})
 	clients := c.startSilentClients(1)
 	c.RunCLI(t, "drain", "proxy-2", "--wait")
+	c.stopFirstProxy()
+	requireReplies(t, clients)
+}
+
+// The standby is stopping too, but still receives commits.
+func TestStoppingProxyClosesTheSessionsThatItsStandbyRefuses(t *testing.T) {
+	t.Parallel()
+	c := startWithFailpoints(t, labtest.BuildWithFailpoints(t), lab.Options{})
+	clients := c.startSilentClients(1)
+	c.failpoints.Set("before-stop=proxy-2")
+	defer c.failpoints.Clear("before-stop=proxy-2")
+	standby := c.nodes[slices.IndexFunc(c.nodes, func(node lab.Node) bool { return node.Name == "proxy-2" })]
+	testenv.RequireNoError(t, syscall.Kill(standby.PID, syscall.SIGTERM))
+	c.waitForSuccessorAt("before-stop")
 	c.stopFirstProxyWithoutLog()
 	c.waitForLogLine("switch-1", `resetting the flows of a lost proxy" node=switch-1 proxy=proxy-1`)
 	requireFINs(t, clients)
-	if count := c.readProxyGauge("proxy-2", "sessions_active"); count > 0 {
-		t.Fatalf("proxy-2 has resumed %d closed sessions", count)
+	if c.countLogLines("proxy-2", "took over the sessions") > 0 {
+		t.Fatal("proxy-2 has resumed closed sessions")
 	}
 }

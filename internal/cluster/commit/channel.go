@@ -35,8 +35,8 @@ type Channel struct {
 	termState
 	payloadStream
 	delayEstimate
-	// isAvailable is the standby's word that it accepts transfers.
-	isAvailable bool
+	// availability is that of the latest acknowledgement.
+	availability Availability
 
 	// buffer has the batch after sentBatch, unless it is empty.
 	buffer                []byte
@@ -116,14 +116,14 @@ func (c *Channel) TakeBatch(spare []byte) (batch []byte) {
 // HandleAck takes a result of Receiver.TakeAck. After an error, the caller disconnects.
 func (c *Channel) HandleAck(ack []byte) error {
 	input := reader{data: ack}
-	batch, isAvailable := input.readNumber(), input.readNumber() != 0
+	batch, availability := input.readNumber(), Availability(input.readNumber())
 	if input.err != nil || batch < c.ackedBatch || batch > c.sentBatch {
 		return errMalformed
 	}
 	if c.connection == connectionClosed {
 		return nil
 	}
-	if c.isAvailable = isAvailable; batch > c.ackedBatch {
+	if c.availability = availability; batch > c.ackedBatch {
 		c.observeAck(batch)
 	}
 	for _, entry := range c.batches[:batch-c.ackedBatch] {

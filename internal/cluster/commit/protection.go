@@ -14,12 +14,14 @@ func (s *Session) isProtected() bool {
 	return s.isAdoptable && c != nil && c.state == channelSynchronous && c.terms[0].batch <= c.ackedBatch
 }
 
-// IsAdoptable reports whether a standby that accepts sessions would take this one over.
-func (s *Session) IsAdoptable() bool { return s.isProtected() && s.replica.channel.isAvailable }
+// IsAdoptable reports whether a standby that is not stopping would take the session over.
+func (s *Session) IsAdoptable() bool {
+	return s.isProtected() && s.replica.channel.availability != AcceptsNothing
+}
 
 // HasAvailableStandby reports whether a connected standby accepts sessions, as of its latest acknowledgement.
 func (s *Sender) HasAvailableStandby() bool {
-	return slices.ContainsFunc(s.channels, func(c *Channel) bool { return c.isAvailable && c.connection != connectionClosed })
+	return slices.ContainsFunc(s.channels, func(c *Channel) bool { return c.availability == AcceptsTransfers && c.connection != connectionClosed })
 }
 
 // CountProtected returns the number of sessions whose latest commit a standby could adopt.

@@ -138,7 +138,11 @@ func (r receiverModel) Ask(name string, request Message) {
 
 func (r receiverModel) Wake() {
 	r.world.runOn(r.acks.from, r.world.drawLatency(), func() {
-		ack := r.receiver.TakeAck(nil, r.acks.from.proxy.isAvailable)
+		availability := AcceptsTakeovers
+		if r.acks.from.proxy.isAvailable {
+			availability = AcceptsTransfers
+		}
+		ack := r.receiver.TakeAck(nil, availability)
 		r.acks.send(0, func() { r.requireNoError(r.channel.HandleAck(ack)) })
 	})
 }

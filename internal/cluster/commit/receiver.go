@@ -195,9 +195,9 @@ func (r *Receiver) startTerm(id uint64, input *reader) {
 	r.term = r.addContest(id, 0)
 }
 
-// TakeAck appends the next acknowledgement to buffer. isAvailable tells the owner that this proxy accepts transfers.
-func (r *Receiver) TakeAck(buffer []byte, isAvailable bool) []byte {
-	buffer = appendNumbers(buffer, r.batch, encodeBoolean(isAvailable))
+// TakeAck appends the next acknowledgement to buffer.
+func (r *Receiver) TakeAck(buffer []byte, availability Availability) []byte {
+	buffer = appendNumbers(buffer, r.batch, uint64(availability))
 	for _, final := range r.unsentFinals {
 		buffer = appendNumbers(buffer, final.Ballot, uint64(final.Side), final.Batch)
 	}

@@ -64,7 +64,7 @@ func (c *Channel) getRank() channelRank {
 	switch {
 	case c.state != channelSynchronous || c.connection != connectionOpen:
 		return rankUnusable
-	case c.isAvailable:
+	case c.availability == AcceptsTransfers:
 		return rankAvailable
 	}
 	return rankLastResort

@@ -29,7 +29,19 @@ const (
 
 // A chunk is the id and size of a payload, followed by its next bytes. The size 0 cancels the payload.
 
-// An acknowledgement is the number of the last applied batch and the standby's availability,
+// Availability is what a standby accepts.
+type Availability uint8
+
+const (
+	// AcceptsNothing is that of a proxy that stops. Sessions that it took over would end with it.
+	AcceptsNothing Availability = iota
+	// AcceptsTransfers includes takeovers.
+	AcceptsTransfers
+	// AcceptsTakeovers is that of a proxy that is drained or not ready.
+	AcceptsTakeovers
+)
+
+// An acknowledgement is the number of the last applied batch and the standby's Availability,
 // followed by final votes: ballot, side, batch.
 
 var errMalformed = errors.New("the message is truncated or malformed")

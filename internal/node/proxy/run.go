@@ -120,7 +120,7 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	go endpoint.ServeProbes(probeContext, s.getProbeStatus)
 	s.serve(ctx, endpoint)
 	s.moves.sessions.Wait()
-	failpoint.Reach("before-stop")
+	failpoint.Reach("before-stop", node.Name)
 	return group.Wait()
 }
 

@@ -42,7 +42,6 @@ type moves struct {
 	claims            claimQueue
 	// isReconciliationDue is set from a dropped session until the switches are told.
 	isReconciliationDue atomic.Bool
-	exitOnce            sync.Once
 }
 
 // startMoves returns a function that must follow the end of all sessions, whose last commits need the standbys.
@@ -54,7 +53,7 @@ func (s *server) startMoves(ctx context.Context, credentials *pki.Credentials, m
 	captureTLS := credentials.ClientConfig(pki.RoleCapture)
 	s.standbys = standby.NewNode(standbyContext, standby.Options{
 		Hello: encodeStateFormat(), GetMark: s.capture.GetDurableMark, NewReplica: s.newReplica, RouteFlow: s.routeFlow,
-		CanAdopt: func() bool { return s.isReady() && !s.moves.isDrained.Load() },
+		GetAvailability: s.getAvailability,
 		DialPeer: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
 			return commitTunnel.Open(ctx, s.moves.proxies, address.String())
 		},
@@ -77,6 +76,16 @@ func (s *server) startMoves(ctx context.Context, credentials *pki.Credentials, m
 	go s.migrateSessions(ctx)
 	go s.maintainReturnPaths(ctx)
 	return stopStandbys
+}
+
+func (s *server) getAvailability() commit.Availability {
+	switch {
+	case s.moves.ctx.Err() != nil:
+		return commit.AcceptsNothing
+	case s.isReady() && !s.moves.isDrained.Load():
+		return commit.AcceptsTransfers
+	}
+	return commit.AcceptsTakeovers
 }
 
 // checkStandbys reports the sessions that would end with this proxy.

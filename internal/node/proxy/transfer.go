@@ -22,7 +22,7 @@ const (
 	stopTransferTimeout = 5 * time.Second
 	// The delay between their attempts doubles.
 	minStopRetryDelay, maxStopRetryDelay = 20 * time.Millisecond, 640 * time.Millisecond
-	// exitDelay lets the sessions that close at stopTransferTimeout do so, and log it.
+	// exitDelay lets the sessions that close instead do so, and a standby report that it is stopping too.
 	exitDelay = time.Second
 )
 
@@ -170,7 +170,10 @@ func (c *connection) handleStop() {
 	case <-ctx.Done():
 	}
 	if r.isAdoptable() {
-		c.server.exitForTakeover()
+		time.Sleep(exitDelay)
+	}
+	if r.isAdoptable() {
+		exitForTakeover()
 	}
 	c.abortSession(errProxyStopped)
 }
@@ -192,13 +195,10 @@ func (r *relay) isAdoptable() bool {
 }
 
 // exitForTakeover ends the process as a crash does, so that the standbys take its remaining sessions over.
-// An orderly end would close their sockets and leases. The sessions are served until then.
-func (s *server) exitForTakeover() {
-	s.moves.exitOnce.Do(func() {
-		slog.Warn("leaving the sessions that could not be transferred to a takeover")
-		time.Sleep(exitDelay)
-		os.Exit(0)
-	})
+// An orderly end would close their sockets and leases.
+func exitForTakeover() {
+	slog.Warn("leaving the sessions that could not be transferred to a takeover")
+	os.Exit(0)
 }
 
 // dropSession ends a session that has another owner, without a packet. That owner may

@@ -93,8 +93,8 @@ type Options struct {
 	GetMark func() uint64
 	// NewReplica is called for a session's first commit that reaches this proxy.
 	NewReplica func(sessionID string) Replica
-	// CanAdopt reports whether the proxy accepts transfers: it is ready, and not drained.
-	CanAdopt func() bool
+	// GetAvailability returns what the proxy accepts now.
+	GetAvailability func() commit.Availability
 	// RouteFlow returns once the switches send the flow of claim to this proxy, or have not answered.
 	RouteFlow func(claim steer.Claim)
 	// DialPeer connects to Node.ServePeer on another proxy. ctx applies only to the call.

@@ -85,7 +85,7 @@ func (in *inbound) callReceiver(call func()) {
 	if call(); !in.isAckDue {
 		return
 	}
-	in.isAckDue, in.ack = false, in.receiver.TakeAck(in.ack[:0], in.node.options.CanAdopt())
+	in.isAckDue, in.ack = false, in.receiver.TakeAck(in.ack[:0], in.node.options.GetAvailability())
 	if in.conn.writeFrame(in.ack) != nil { // It does not block: an owner that reads nothing soon sends nothing.
 		in.conn.closeSocket()
 	}

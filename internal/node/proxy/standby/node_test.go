@@ -103,7 +103,7 @@ func (p *testPair) startNodes(ctx context.Context, disablesTakeover bool, connec
 		}
 	}
 	standby := NewNode(ctx, Options{
-		NewReplica: func(string) Replica { return &p.testSession }, CanAdopt: func() bool { return true },
+		NewReplica: func(string) Replica { return &p.testSession }, GetAvailability: func() commit.Availability { return commit.AcceptsTransfers },
 		RouteFlow: func(steer.Claim) { time.Sleep(100 * time.Millisecond); p.addEvent("route") }, DialArbiter: dialArbiter(new(atomic.Bool)),
 	})
 	owner := NewNode(ctx, Options{

@@ -43,7 +43,7 @@ func (r *replica) Prepare(offer uint64, adoption commit.Adoption) {
 	r.prepared = prepared
 	go func() {
 		var restored Restored
-		if in.node.options.CanAdopt() {
+		if in.node.options.GetAvailability() == commit.AcceptsTransfers {
 			restored = r.restoreSession(adoption)
 		}
 		prepared <- restored

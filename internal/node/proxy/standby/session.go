@@ -109,7 +109,7 @@ func (s *Session) PrepareTransfer() bool {
 	return s.session.CanTransfer()
 }
 
-// IsAdoptable reports whether a standby that accepts sessions would take this one over.
+// IsAdoptable reports whether a standby that is not stopping would take the session over.
 func (s *Session) IsAdoptable() bool {
 	s.node.mutex.Lock()
 	defer s.node.mutex.Unlock()
