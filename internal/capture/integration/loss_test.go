@@ -106,6 +106,7 @@ func waitForObjects(t *testing.T, bucket *archive.Bucket, member *capturetest.No
 	testenv.WaitUntil(t, "all segments are archived", func() bool {
 		indexes, _ := fs.Glob(member.Volume, "*.index")
 		names, _ = bucket.ListDirectory(t.Context(), member.Name)
+		names = slices.DeleteFunc(names, func(name string) bool { return name == "cell.json" })
 		return len(names) == 2*len(indexes)
 	})
 	return names

@@ -73,9 +73,9 @@ type Node struct {
 	// failedAdoption holds the settings of the last adoption if that has failed.
 	failedAdoption atomic.Pointer[storageSettings]
 	// These hold a token while a pass is due before its interval ends.
-	adoptionRequests, scrubRequests chan struct{}
-	censusWarnings                  rate.Sometimes
-	pendingRetirementCount          atomic.Int32
+	adoptionRequests, scrubRequests, cellObjectRequests chan struct{}
+	censusWarnings                                      rate.Sometimes
+	pendingRetirementCount                              atomic.Int32
 
 	// removalCount counts the calls of SetNodes that removed a node.
 	removalCount atomic.Uint64
@@ -109,18 +109,19 @@ func Open(options Options) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		options:          options,
-		store:            opened,
-		serverTLS:        options.Credentials.ServerConfig(listClientRoles()...),
-		clientTLS:        options.Credentials.ClientConfig(pki.RoleCapture),
-		controllerClient: rpc.NewClient(options.Credentials.ClientConfig(pki.RoleController)),
-		censusWarnings:   rate.Sometimes{Interval: warningInterval},
-		adoptionRequests: make(chan struct{}, 1),
-		scrubRequests:    make(chan struct{}, 1),
-		arbiter:          arbiter.NewServer(),
-		revocations:      peerRevocations{firstRound: make(chan struct{})},
-		incarnation:      rand.Uint64(),
-		auditor:          auditor{requests: make(chan struct{}, 1), manifest: manifest, isSaved: true},
+		options:            options,
+		store:              opened,
+		serverTLS:          options.Credentials.ServerConfig(listClientRoles()...),
+		clientTLS:          options.Credentials.ClientConfig(pki.RoleCapture),
+		controllerClient:   rpc.NewClient(options.Credentials.ClientConfig(pki.RoleController)),
+		censusWarnings:     rate.Sometimes{Interval: warningInterval},
+		adoptionRequests:   make(chan struct{}, 1),
+		cellObjectRequests: make(chan struct{}, 1),
+		scrubRequests:      make(chan struct{}, 1),
+		arbiter:            arbiter.NewServer(),
+		revocations:        peerRevocations{firstRound: make(chan struct{})},
+		incarnation:        rand.Uint64(),
+		auditor:            auditor{requests: make(chan struct{}, 1), manifest: manifest, isSaved: true},
 	}
 	n.auditor.manifest.Expected.AddSet(opened.GetInventory())
 	n.auditor.requestAudit()
@@ -173,6 +174,7 @@ func (n *Node) Serve(ctx context.Context, listener net.Listener) {
 	goroutines.Go(func() { n.probeVolumePeriodically(ctx) })
 	goroutines.Go(func() { n.maintainPeriodically(ctx) })
 	goroutines.Go(func() { n.adoptArchivePeriodically(ctx) })
+	goroutines.Go(func() { n.writeCellObjectsPeriodically(ctx) })
 	goroutines.Go(func() { n.warnAboutSpace(ctx) })
 	goroutines.Go(func() {
 		<-ctx.Done()

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -9,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/time/rate"
 
 	"decoysplice/internal/base/sleep"
@@ -41,6 +39,8 @@ type assignment struct {
 	removalCount uint64
 	// retention is the age from which segments were left out, or 0.
 	retention time.Duration
+	// directories lists those that the node serves.
+	directories []string
 }
 
 func (a *assignment) coversSettings(settings *storageSettings) bool {
@@ -163,11 +163,17 @@ func (n *Node) adoptArchivePeriodically(ctx context.Context) {
 			continue
 		}
 		current := &assignment{archive: settings.archive, retention: settings.policy.Retention, removalCount: n.removalCount.Load(), peers: n.listArchivePeers()}
-		err := n.store.AdoptArchived(ctx, settings.policy, func(directory string) bool {
-			return selectOwner(directory, append(slices.Clone(current.peers), n.options.Self.Node)) == n.options.Self.Name
+		current.directories = []string{n.options.Self.Name}
+		err := n.store.AdoptArchived(ctx, settings.policy, func(directory string) (bool, error) {
+			ownerName, err := findOwner(ctx, settings.policy.Archive, directory, append(slices.Clone(current.peers), n.limits.Load().Node))
+			if ownerName == n.options.Self.Name && directory != ownerName {
+				current.directories = append(current.directories, directory)
+			}
+			return ownerName == n.options.Self.Name, err
 		})
 		if err == nil {
 			n.adopted.Store(current)
+			sendWakeup(n.cellObjectRequests)
 			n.failedAdoption.Store(nil)
 		} else if ctx.Err() == nil {
 			n.failedAdoption.Store(settings)
@@ -175,15 +181,4 @@ func (n *Node) adoptArchivePeriodically(ctx context.Context) {
 			warnings.Do(func() { slog.Error("the archive's indexes cannot be read", "error", err) })
 		}
 	}
-}
-
-// selectOwner returns the name of the node that wrote an archive directory, or,
-// if that node has left, of one selected by rendezvous hashing.
-func selectOwner(directory string, nodes []config.Node) string {
-	if slices.ContainsFunc(nodes, func(node config.Node) bool { return node.Name == directory }) {
-		return directory
-	}
-	return slices.MaxFunc(nodes, func(a, b config.Node) int {
-		return cmp.Compare(xxhash.Sum64String(directory+"/"+a.Name), xxhash.Sum64String(directory+"/"+b.Name))
-	}).Name
 }

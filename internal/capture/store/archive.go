@@ -62,7 +62,8 @@ func isObjectDamaged(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, record.ErrMalformed)
 }
 
-func readObject(ctx context.Context, archive Archive, name string) ([]byte, error) {
+// ReadObject returns the content of the named object.
+func ReadObject(ctx context.Context, archive Archive, name string) ([]byte, error) {
 	size, err := archive.GetSize(ctx, name)
 	if err != nil {
 		return nil, err
@@ -75,7 +76,7 @@ func readObject(ctx context.Context, archive Archive, name string) ([]byte, erro
 }
 
 func readArchivedIndex(ctx context.Context, archive Archive, location segment.Location) (*segment.Index, error) {
-	encoded, err := readObject(ctx, archive, path.Join(location.Directory, location.ID.IndexFileName()))
+	encoded, err := ReadObject(ctx, archive, path.Join(location.Directory, location.ID.IndexFileName()))
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +90,7 @@ func readArchivedIndex(ctx context.Context, archive Archive, location segment.Lo
 // downloadSegment returns an archived segment and the index of its intact batches. Both
 // are empty if the object is missing.
 func downloadSegment(ctx context.Context, archive Archive, location segment.Location) ([]byte, *segment.Index, error) {
-	content, err := readObject(ctx, archive, path.Join(location.Directory, location.ID.FileName()))
+	content, err := ReadObject(ctx, archive, path.Join(location.Directory, location.ID.FileName()))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, err
 	}
@@ -100,12 +101,13 @@ func downloadSegment(ctx context.Context, archive Archive, location segment.Loca
 // AdoptArchived adds the archived segments that the store does not know, from the
 // directories that isAssigned selects. That recovers the share of a lost disk or
 // a removed node by reading indexes alone.
-func (s *Store) AdoptArchived(ctx context.Context, policy Policy, isAssigned func(directory string) bool) error {
+func (s *Store) AdoptArchived(ctx context.Context, policy Policy, isAssigned func(directory string) (bool, error)) error {
 	s.adoptionMutex.Lock()
 	defer s.adoptionMutex.Unlock()
 	directories, err := policy.Archive.ListDirectory(ctx, "")
 	for _, directory := range directories {
-		if !isAssigned(directory) {
+		if isOwn, assignmentErr := isAssigned(directory); !isOwn {
+			err = errors.Join(err, assignmentErr)
 			continue
 		}
 		names, listErr := policy.Archive.ListDirectory(ctx, directory)
