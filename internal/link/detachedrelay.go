@@ -5,13 +5,9 @@ import (
 	"errors"
 	"io"
 	"net"
-	"time"
 
 	"decoysplice/internal/protocol"
 )
-
-// halfCloseTimeout bounds the wait for output after a detached leg's last input.
-const halfCloseTimeout = 10 * time.Second
 
 // DetachableConn is implemented by a session that supports Leg.Detach.
 type DetachableConn interface {
@@ -58,13 +54,13 @@ func (r *relay) serveDetached(transport *stream, request detachRequest) (err err
 		if err != nil {
 			return err
 		}
+		r.replies.addInput(input)
 		_ = r.session.Write(input) // as in copyInput
 	}
-	_ = r.session.Write(protocol.Message{Kind: protocol.KindCloseWrite, Flags: protocol.Continue})
-	select {
-	case <-r.outputDone:
-	case <-time.After(halfCloseTimeout):
-	}
+	halfClose := protocol.Message{Kind: protocol.KindCloseWrite, Flags: protocol.Continue}
+	r.replies.addInput(halfClose)
+	_ = r.session.Write(halfClose)
+	r.waitForOutput()
 	return ErrDetached
 }
 

@@ -25,6 +25,8 @@ type relay struct {
 	pendingFlags atomic.Uint32
 	flagsMutex   sync.Mutex
 	inputCount   atomic.Int64
+	// replies is used only after Leg.Detach.
+	replies replyTracker
 
 	outputDone chan struct{}
 	// outputMutex is held while writing output, and guards the rest.
@@ -171,6 +173,8 @@ func (r *relay) writeOutput(message protocol.Message) error {
 	defer r.outputMutex.Unlock()
 	r.outputCount++
 	if r.detached != nil {
+		r.replies.beginWrite(message)
+		defer r.replies.endWrite()
 		return r.detached.Write(message)
 	}
 	r.leg.mutex.Lock()
