@@ -59,7 +59,7 @@ func listClasses(parent config.DecoyHost, settings config.Decoy) []class {
 // selectSubsets places a class's agents on a ring, and the proxies evenly around
 // it. A proxy takes those from its own machine on, or else from its position.
 // Unlike a hash, that gives each agent the same number of proxies. A ring of cheap decoys has
-// only the agents of the cell and the shared ones, unless those lack the class.
+// only the agents of the cell and the shared ones, unless those have the class on fewer than two machines.
 func selectSubsets(inventory []config.Agent, machine string, position Position) map[class]subset {
 	rings := map[class][]config.Node{}
 	for _, agent := range inventory {
@@ -79,7 +79,8 @@ func selectSubsets(inventory []config.Agent, machine string, position Position) 
 	for key, ring := range rings {
 		proxyIndex, proxyCount := position.Index, max(position.Count, 1)
 		local := slices.DeleteFunc(slices.Clone(ring), func(node config.Node) bool { return node.Cell != position.Cell && node.Cell != config.SharedCell })
-		if key.tier == protocol.Cheap && len(local) > 0 && len(local) < len(ring) {
+		isRedundant := slices.ContainsFunc(local, func(node config.Node) bool { return node.Machine != local[0].Machine })
+		if key.tier == protocol.Cheap && isRedundant && len(local) < len(ring) {
 			ring, proxyIndex, proxyCount = local, position.IndexInCell, max(position.CountInCell, 1)
 		}
 		startIndex := proxyIndex * len(ring) / proxyCount
