@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
@@ -138,7 +139,9 @@ func runAgent(command *cobra.Command, process roleProcess, decoyThread *namespac
 	}
 	defer sink.Close()
 	process.monitor.AddReadinessCheck(server.CheckHostDisks)
-	server.RegisterMetrics(process.monitor)
+	server.RegisterMetrics(process.monitor, func() bool {
+		return slices.Contains(member.GetState().Deployment.ListVisitOwners().ListNames(), self.Name)
+	})
 	server.Serve(command.Context(), netio.WrapListener(listener), localListener, process.credentials.ServerConfig(pki.RoleProxy, pki.RoleOperator))
 	return nil
 }

@@ -52,6 +52,7 @@ func TestCells(t *testing.T) {
 	c.deployment, err = c.LoadDeployment()
 	testenv.RequireNoError(t, err)
 	c.nodes = status.Nodes
+	c.waitForAgentRecovery()
 	c.addSecondCell()
 	c.failOneMachineInEachCell()
 	c.loseSecondCell()
@@ -301,4 +302,14 @@ func (c *cellLab) dissolveSecondCell() {
 	expectAppends(writers, clients)
 	c.waitForCaptures("capture-[123]", 3)
 	expectEqual(c.t, fmt.Sprint(strings.Count(string(c.RunCLI(c.t, "sessions", "list", "--json", "--index", c.t.TempDir())), "\n")), fmt.Sprint(sessionCount))
+}
+
+// waitForAgentRecovery includes the cells' agents, which own no visit.
+func (c *cellLab) waitForAgentRecovery() {
+	for _, agent := range c.deployment.Agents {
+		testenv.WaitUntil(c.t, "visit_owner_recovering is 0 on "+agent.Name, func() bool {
+			count, err := monitor.SumGauge(c.RunCLI(c.t, "metrics", agent.Name), "visit_owner_recovering")
+			return err == nil && count == 0
+		})
+	}
 }

@@ -10,7 +10,8 @@ import (
 
 // RegisterMetrics adds the agent's metrics and readiness check to m. They also
 // cover its decoy hosts, which have no credentials with which to serve any.
-func (a *Agent) RegisterMetrics(m *monitor.Monitor) {
+// isOwner reports whether the inventory makes the agent an owner of visits.
+func (a *Agent) RegisterMetrics(m *monitor.Monitor, isOwner func() bool) {
 	l := a.table
 	addHostValue := func(name, help string, getValue func(*hostState) float64) {
 		m.AddGaugeSet(name, help, "host", func() map[string]float64 {
@@ -53,7 +54,7 @@ func (a *Agent) RegisterMetrics(m *monitor.Monitor) {
 	addHostValue("host_resets", "Completed resets of the virtual machine.", func(host *hostState) float64 { return float64(host.resetCount) })
 	addHostValue("host_command_seconds", "Recent time of a short command on the virtual machine.", func(host *hostState) float64 { return host.speed.CommandTime.Seconds() })
 	m.AddGauge("visits_owned", "Visits of which the agent is an owner.", func() float64 { return float64(a.visits.CountVisits()) })
-	a.visits.RegisterMetrics(m, func() bool { return true })
+	a.visits.RegisterMetrics(m, isOwner)
 	m.AddReadinessCheck(a.visits.CheckStore)
 	m.SetReadinessCheck(l.checkHosts)
 	FenceMachines.Handle(m.Calls, l.fenceMachines)
