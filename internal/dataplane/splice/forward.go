@@ -35,9 +35,10 @@ type Splice struct {
 	startTime time.Time
 	setupErr  error
 
-	// mutex guards the peers, except for nextID.
+	// mutex guards activity and the peers, except for nextID.
 	mutex           sync.Mutex
 	attacker, decoy *peer
+	activity        Activity
 }
 
 // peer is the remote end of one connection.
@@ -158,6 +159,7 @@ func (s *Splice) translateSegment(from, to *peer, input rawtcp.Segment) (rawtcp.
 	if from == s.attacker {
 		appendData, resetErr = s.log.AppendInput, ErrAttackerReset
 	}
+	s.updateActivityLocked(from, input)
 	for _, data := range from.stream.addSegment(&input) {
 		appendData(data)
 	}

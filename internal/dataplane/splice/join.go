@@ -64,6 +64,7 @@ func (s *Splicer) Join(attackerConn, decoyConn *net.TCPConn, log Log, prepareDec
 	diversionErr := decoy.divertPackets(decoyMark)
 	decoyHeader, decoyErr := decoy.freezeSocket()
 	joined.startTime = time.Now()
+	joined.activity.DataTime = joined.startTime
 	attackerHeader, attackerErr := attacker.freezeSocket()
 	joined.attacker, joined.decoy = newPeer(attacker, s.attackerSender, attackerHeader), newPeer(decoy, s.decoySender, decoyHeader)
 	joined.setupErr = errors.Join(diversionErr, decoyErr, attackerErr)

@@ -121,16 +121,11 @@ func (c *connection) getSourceKey() netip.Addr {
 	return fairshare.GetSourceKey(c.binding.Source.Addr())
 }
 
-// measureIdleTime asks the kernel, so that the data path needs no clock.
 func (c *connection) measureIdleTime() time.Duration {
 	if r := c.relay.Load(); r != nil && r.isDrained.Load() { // Only a command has outlived the connection.
 		return time.Hour
 	}
-	info := c.getTCPInfo()
-	idleTime := time.Duration(min(info.Last_data_recv, info.Last_data_sent)) * time.Millisecond
-	if info.Retransmits > 0 { // Retransmissions to a vanished client are no activity.
-		idleTime = time.Duration(info.Last_ack_recv) * time.Millisecond
-	}
+	idleTime := c.getActivity().idleTime
 	if c.relay.Load() == nil || c.isDormant.Load() {
 		return handshakeIdleFactor * idleTime
 	}

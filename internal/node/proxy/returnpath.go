@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/dataplane/rawtcp"
@@ -44,8 +42,8 @@ func (p *returnPathState) needsCheck(writtenOffset uint64) bool {
 	return p.idleCount < 2
 }
 
-func (p *returnPathState) addCheck(info *unix.TCPInfo) {
-	if p.idleCount++; info.Unacked > 0 || info.Notsent_bytes > 0 || info.Probes > 0 {
+func (p *returnPathState) addCheck(current activity) {
+	if p.idleCount++; current.mayHaveOutput {
 		p.idleCount = 0
 	}
 }
@@ -76,12 +74,12 @@ func (s *server) listStalledFlows(round int) map[steer.Claim]uint8 {
 	counts := map[steer.Claim]uint8{}
 	for key := range s.connections.Range {
 		c := key.(*connection)
-		if _, offset := c.socket.queue.getRetainedSize(); !c.returnPath.needsCheck(offset) && round%idleCheckPeriod != 0 {
+		if _, offset := c.socket.queue.getRetainedSize(); !c.returnPath.needsCheck(offset) && round%idleCheckPeriod != 0 && c.getSplice() == nil {
 			continue
 		}
-		info := c.getTCPInfo()
-		c.returnPath.addCheck(info)
-		if count := max(info.Retransmits, info.Probes); count >= unansweredSegmentLimit {
+		current := c.getActivity()
+		c.returnPath.addCheck(current)
+		if count := current.unansweredCount; count >= unansweredSegmentLimit {
 			if epoch, isRunning := c.getOwnerEpoch(); isRunning {
 				counts[steer.Claim{Flow: c.getFlow(), Epoch: epoch, CreatesEntry: true}] = count
 			}

@@ -20,6 +20,6 @@ func TestReturnPathIsCheckedUntilTheOutputIsAcknowledged(t *testing.T) {
 		if isChecked := state.needsCheck(round.writtenOffset); isChecked != round.isChecked {
 			t.Fatalf("round %d needs a check: %t, expected %t", index, isChecked, round.isChecked)
 		}
-		state.addCheck(&round.info)
+		state.addCheck(convertTCPInfo(&round.info))
 	}
 }

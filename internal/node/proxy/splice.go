@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/capture/record"
@@ -42,6 +43,8 @@ type spliceState struct {
 	inputSize uint64
 	// forwarder lets the session wait for the last segment and record of a splice.
 	forwarder sync.WaitGroup
+	// joined is set once the splice forwards. It needs no mutex.
+	joined atomic.Pointer[splice.Splice]
 }
 
 // findSpliceLegLocked returns the primary's leg if the session can be spliced now.
@@ -177,6 +180,7 @@ func (r *relay) forwardPackets(joined *splice.Splice, detachment *link.Detachmen
 		}
 		cancel(err)
 	}()
+	r.splice.joined.Store(joined)
 	r.Record(event.Splice{})
 	r.socket.log.StartFlush()
 	detachment.Start(r.admitSplicedOutput)
