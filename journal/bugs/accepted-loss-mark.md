@@ -10,3 +10,4 @@ Found by an independent tester (a model), as tools-3 (wrong evidence, minor).
 - **Cause, by reading:** `Manifest.AcceptanceTime` is set only in `capture/node/audit.go`, `acceptLoss`. Releases reach new nodes, but that time does not. By reading, `capture retire` drops it too.
 - **Fix left to try:** Put the time in `transport.Status` and in the release announcement, and keep the maximum in `mergeReplies` and `addReleaseChange`.
 - **Repetitions:** 2 of 2 runs (5e986ed4, 00d00306), and the control passes.
+- **No fix was attempted yet.** **Expected failure:** `TestKnownIssueOfAnAcceptanceThatEndsWithItsNodes`.

@@ -11,3 +11,4 @@ Found by an independent tester (a model), as core-3 (plain use, third-party chea
 - **Fix left to try:** inspect the exchange's queued text with a tail of the delivered text, and withhold an unfinished line briefly; begin a hold when a vote falls back to a reply that an escalating rule has rejected.
 - **Repetitions:** 3 of 3 runs at 5e986ed4, and a run without the trigger passed.
 - **Lab:** four attached line servers (three cheap, one full) with `giveaway: [{pattern: cowrie, escalate: true}]`. The cheap ones write `" T"`, `"echnodrome cow"` and `"rie\n"`.
+- **No fix was attempted yet.** **Expected failure:** `TestKnownIssueOfAGiveawayThatSpansTwoOutputs`.

@@ -12,3 +12,4 @@ Found by an independent tester (a model), as core-4 (two switches, route changes
 - **Fix left to try:** drop a socketless reset whenever another proxy claims the flow, and overwrite or delete the entry if the proxy that it names has answered without a claim, as `repairFlows` does.
 - **Repetitions:** 3 of 3 runs at 5e986ed4, and a run without the trigger passed.
 - **Lab:** `lab up --switches 2 --cheap modbus=3`; route through switch-1 and drain proxy-2; connect 12 sources from port 40000; undo the drain and route through switch-2; read, and close with a reset; after 12 s connect from the same ports; route through switch-1, and read.
+- **No fix was attempted yet.** **Expected failure:** `TestKnownIssueOfAStaleEntryWithTheOwnersEpoch`.

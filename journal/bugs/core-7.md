@@ -11,3 +11,4 @@ Found by an independent tester (a model), as core-7 (minor; two nodes, cells).
 - **Fix left to try:** report the proxy as not ready once its oldest interactive batch has waited 400 ms; or correct the page.
 - **Repetitions:** 3 of 3 runs at 5e986ed4, and a run without the trigger passed.
 - **Lab:** `lab up --cells 2 --cheap modbus=6`; `lab fault partition` capture-1 and capture-2; after 1.5 s, 20 sources each send a Modbus read.
+- **No fix was attempted yet.** **Expected failure:** `TestKnownIssueOfSilentNodesThatCountAsAvailable`.

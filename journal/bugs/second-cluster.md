@@ -14,3 +14,4 @@ Found by an independent tester (a model), as tools-4 (wrong confirmation, securi
 - **Fix left to try:** Give `diskState` the etcd cluster's identity (a random `InitialClusterToken`, or the lineage). A controller that learns from restored settings of controllers outside its etcd membership asks them for admission before it serves,
   and rejoins if they have a majority. Let `health` compare that identity.
 - **Repetitions:** 2 of 2 runs (5e986ed4, 00d00306), and the control passes.
+- **No fix was attempted yet.** **Expected failure:** `TestKnownIssueOfAnErasedFounderWithItsFirstInventory`.
