@@ -115,7 +115,9 @@ func freezeDescendants(pid int, sleepers *sleeperState, freezer *cgroup.Freezer)
 		}
 		err := waitForStops(tracees, startTime)
 		for _, threadID := range tracees {
-			restartSystemCall(threadID)
+			if !sleepers.isServer(threadID) { // A server repeats its call with the remaining time.
+				restartSystemCall(threadID)
+			}
 		}
 		if allTracees = append(allTracees, tracees...); err != nil {
 			return allTracees, stopErr, err

@@ -29,11 +29,14 @@ func (s *sleeperState) beginFreeze(serverPrograms []string) {
 	s.activities, s.previousActivities, s.serverPrograms = map[int]string{}, s.activities, serverPrograms
 }
 
+func (s *sleeperState) isServer(threadID int) bool {
+	executable, _ := os.Readlink(fmt.Sprint("/proc/", threadID, "/exe")) // An exited thread has none.
+	return slices.ContainsFunc(s.serverPrograms, func(program string) bool { return path.Base(program) == path.Base(executable) })
+}
+
 // leaveAsleep reports whether the thread sleeps, and is expected to continue to.
 func (s *sleeperState) leaveAsleep(threadID int) bool {
-	executable, _ := os.Readlink(fmt.Sprint("/proc/", threadID, "/exe")) // An exited thread has none.
-	isServer := slices.ContainsFunc(s.serverPrograms, func(program string) bool { return path.Base(program) == path.Base(executable) })
-	if s.failureCount >= wakeFailureLimit || isServer {
+	if s.failureCount >= wakeFailureLimit || s.isServer(threadID) {
 		return false
 	}
 	activity := readActivity(threadID)
