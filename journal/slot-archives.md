@@ -76,7 +76,7 @@ The first version had three mechanisms: the agent's job for a slot without a lea
 
 A spliced session's outputs bypass the relay, so the agent holds its first one, and each flagged one, until the relay has admitted it over the link. That costs the first spliced reply a round trip. A busy session is [not saved yet](slot-replication.md).
 
-**Costs.** A slot's first connection is saved 1 s after its end, where the early job took 22 ms. Each pause of 2 to 4 s costs a snapshot, and the next reply two rounds with the owners. A login beside an idle connection whose host is silent [waits](bugs/trace-11.md) for that connection's failover or close, up to `lease_grace_period`. The link is version 6, because an earlier proxy would ignore the flag.
+**Costs.** A slot's first connection is saved 1 s after its end, where the early job took 22 ms. Each pause of 2 to 4 s costs a snapshot, and the next reply two rounds with the owners. A login beside an idle connection whose host is silent [waits](bugs/rv-3.md) 5 s, or for that connection's failover. The link is version 6, because an earlier proxy would ignore the flag.
 
 With 40 replayable SSH sessions in slots, in two alternating runs at a load average of about 50, and with the CPU time of proxies, agents and full hosts:
 
@@ -91,7 +91,7 @@ A [scan](slot-replication.md#remaining-steps) would spare the snapshot after a c
 
 **Evidence.** The model passed 2,000 seeds, in which it loses jobs and reports, abandons leases, and requires a copy 4.5 s after the last message and 10 s after the last fault. It fails without the flag, and without jobs for a slot with a lease. It also found [removed-slot](bugs/removed-slot.md). An independent checker recorded 1,157 visits with 16,426 confirmed writes through 57 faults, most of them losses of a full host. It found no older state, and no lost visit that had been idle for 6 s or gone for 4 s. 235 busy ones were lost.
 
-**Wrong guess.** The first design had no snapshot after a session's end if the visit was clean. Nothing that the attacker had seen would have been missing, but `.bash_history` would.
+**Wrong guess.** The first design had no snapshot after a session's end if the visit was clean. Nothing that the attacker had seen would have been missing, but `.bash_history` would. A tester then found two regressions: snapshots beside a running statement [prolonged `pg_sleep`](bugs/rv-2.md), and [logins stalled](bugs/rv-3.md).
 
 ## Evidence
 
@@ -104,7 +104,7 @@ A [scan](slot-replication.md#remaining-steps) would spare the snapshot after a c
 
 A second after a visit's last connection, or once all have been idle for 2 to 4 s, its bundled host takes a snapshot of the slot, and a proxy [stores](../docs/visits.md#storage) that as the visit's archive. The snapshot freezes the slot's running programs with `ptrace`, for about 3 ms in a small shell and up to 0.2 s in a database. It is repeated if a sleeping program wakes, shortens no blocked write, and yields to a login or a message. PostgreSQL with an unlogged table is restarted for it, with the settings that it had; beside a session or a local client, [the table is dumped](database-flush.md) instead. What the host's disk does not take passes through its memory, up to 256 MiB at a time. The archive is current until the slot's next output. `slots_unarchived` counts the visits that are connected or wait for one, and `slot_archives_total` the outcomes.
 
-A login restores a current archive on another host if its slot is gone, or if it has no connection and its host is still silent 1 s after the login's connection began. The old slot then never answers again. A host that returns before that keeps the visit and its programs. The copy has what a [suspension](../docs/visits.md#suspension) keeps. If programs or a server were running, it shows a reboot, and a database recovers its committed rows. The hosts need the same `real` setting and privileges, and images with the same packages and accounts.
+A login restores a current archive on another host if its slot is gone, or if its host is still silent 1 s after the connection began; [later](../docs/visits.md#archives) if the switch would lose a connection or a database. The old slot then never answers again. A host that returns before that keeps the visit and its programs. The copy has what a [suspension](../docs/visits.md#suspension) keeps. If programs or a server were running, it shows a reboot, and a database recovers its committed rows. The hosts need the same `real` setting and privileges, and images with the same packages and accounts.
 
 A host runs one restore for every two processors, the oldest connection first, and meanwhile refuses speculative followers. Logins wait for as long as its queue advances, up to 10 minutes. Restores from archives take at most a quarter of a `session_limit`.
 

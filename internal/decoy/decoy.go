@@ -85,6 +85,11 @@ type SnapshotSlot interface {
 	WriteSnapshot(ctx context.Context, hasSession bool, snapshot io.Writer) error
 }
 
+// RestoredSlot is a Slot that may have been restored without one of its servers.
+type RestoredSlot interface {
+	HasFailedServer() bool
+}
+
 // RecoveryRecord tells the host's next process about a slot in memory.
 type RecoveryRecord interface {
 	// Listen returns a SOCK_SEQPACKET socket to which that process connects. It precedes WriteState.

@@ -12,7 +12,7 @@ import (
 
 // A leg with TransferSnapshot has a snapshot as its output. A leg with TransferRestore creates a
 // slot from one. Its host sends an empty message whenever its queue of restores has advanced, an end
-// marker to ask for the snapshot, and another one when the slot works.
+// marker to ask for the snapshot, and another one when the slot works. That has protocol.Approximate if a server stays down.
 
 // Transfer makes a leg carry a slot's snapshot instead of a session.
 type Transfer string

@@ -53,6 +53,12 @@ type failoverState struct {
 	earlierDivergenceCount int
 }
 
+// MayFailOver reads the whole transcript. After false, no replay can ever replace the session's slot.
+func (m *Machine) MayFailOver() bool {
+	isDeterministic, _ := m.failures.scanDeterminism()
+	return isDeterministic && m.pinCause == ""
+}
+
 // advanceFailover replaces a failed primary within its tier.
 func (fd *failoverDriver) advanceFailover() {
 	if fd.primary != nil {

@@ -2,12 +2,14 @@ package visits
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"
@@ -140,4 +142,29 @@ func TestSplicedVisitSurvivesTheLossOfItsHost(t *testing.T) {
 	}
 	testenv.RequireNoError(t, c.Kill(used.host))
 	expectEqual(t, v.exchangeFrame(v.dial(1)[0], readRegister), "000100000005010302000c")
+}
+
+func TestSnapshotDoesNotProlongARunningStatement(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, lab.Options{AgentCount: 3, FullCount: 1, CheapCounts: map[string]int{"postgres": 1}})
+	v := c.newVisitor(t, "postgres")
+	database := v.openClient()
+	// A restart of the wait would add the 2 s of idleness that precede the snapshot.
+	const sleepSeconds, limitSeconds = 8, 10
+	database.expectLine(fmt.Sprintf("CREATE TABLE t (v int); SELECT clock_timestamp() < statement_timestamp() + '%d s' FROM pg_sleep(%d)", limitSeconds, sleepSeconds), "t")
+	if v.sumCounters("slot_archives_total", "saved") == 0 {
+		t.Error("the slot was not saved during the statement")
+	}
+}
+
+func TestLoginBesideAnIdleConnectionLeavesASilentHost(t *testing.T) {
+	t.Parallel()
+	c, used, spare := startOnOneHost(t, lab.Options{CheapCounts: map[string]int{"ssh": 1}, Sessions: config.Sessions{LeaseGracePeriod: 10 * time.Minute}})
+	v := c.newVisitor(t, "ssh")
+	v.openClient().expectLine("echo kept > /tmp/f; python3 -c ''; "+trigger, triggerReply)
+	spare.restart()
+	c.waitForCleanVisits(t)
+	testenv.RequireNoError(t, c.Pause(used.host))
+	v.expectOnce("cat /tmp/f", "kept") // The client's timeout is shorter than the grace period.
+	testenv.RequireNoError(t, c.Resume(used.host))
 }

@@ -35,11 +35,15 @@ func (s *sandboxSlot) resumeServers(ctx context.Context, binding protocol.Bindin
 		case ctx.Err() != nil || !isShared:
 			return err
 		default:
+			s.hasFailedServer = true
 			slog.Warn("a server of a restored slot stays down", "session", binding.SessionID, "error", err)
 		}
 	}
 	return nil
 }
+
+// HasFailedServer implements decoy.RestoredSlot.
+func (s *sandboxSlot) HasFailedServer() bool { return s.hasFailedServer }
 
 // resumeServer precedes the binding. A start that exceeds timeout goes on, unless the server would lack the rows of a dump.
 func (s *slotService) resumeServer(ctx context.Context, header sandboxHeader, timeout time.Duration) error {

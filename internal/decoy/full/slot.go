@@ -195,6 +195,8 @@ type sandboxSlot struct {
 	recording         recording
 	recovery          recoveryState
 	closeOnce         sync.Once
+	// hasFailedServer is set by resumeServers.
+	hasFailedServer bool
 	// bootTime is zero unless the slot has been rebooted.
 	bootTime time.Time
 }

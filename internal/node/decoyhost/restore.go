@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
 )
@@ -39,10 +40,15 @@ func (c *restoreConn) restoreSlot(slot *leasedSlot) error {
 	}
 	c.sendOutput(protocol.EndMarker(0))
 	err := slot.restoreSnapshot(c.ctx, &link.SnapshotReader{ReadChunk: func() (protocol.Message, error) { return c.receiveMessage(c.inputs) }})
-	if slot.restores.finishRestore(); err == nil {
-		c.sendOutput(protocol.EndMarker(0))
+	if slot.restores.finishRestore(); err != nil {
+		return err
 	}
-	return err
+	result := protocol.EndMarker(0)
+	if restored, isSandbox := slot.getResident().(decoy.RestoredSlot); isSandbox && restored.HasFailedServer() {
+		result.Flags |= protocol.Approximate
+	}
+	c.sendOutput(result)
+	return nil
 }
 
 func (c *restoreConn) waitForTurn(slot *leasedSlot) error {

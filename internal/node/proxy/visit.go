@@ -61,6 +61,8 @@ type visitState struct {
 	// hasLapsed is set if the session may have run a command without knowing the visit's state.
 	hasLapsed bool
 	renewer   slotRenewer
+	// checkedArchive is the latest archive after which the session has checked that it may still fail over.
+	checkedArchive visit.Blob
 	// followedSlot is the latest slot of which the machine was told. nextLegSlot is where its next full leg opens.
 	followedSlot, nextLegSlot visit.Slot
 	// lease is that of the first leg, if the session starts in the visit's slot. It is immutable.

@@ -127,20 +127,24 @@ func (c *connection) restoreArchive(state visit.State) error {
 
 func (w loginWait) IsSilent(decoyName string) bool { return w.server.decoys.IsSilent(decoyName) }
 
+func (w loginWait) GetGracePeriod() time.Duration {
+	return w.settings.deployment.Sessions.LeaseGracePeriod
+}
+
 func (w loginWait) RestoreSlot(ctx context.Context, openSnapshot func() io.ReadCloser) (slotarchive.Candidate, error) {
 	// The agent of a silent host has often failed with it, and may hold a copy of the archive.
 	w.visit.member.AvoidHolder(w.server.decoys.GetAgentName(w.visit.member.GetStatus().Slot.Decoy))
 	w.visit.queryCount++
 	binding := w.binding
 	binding.Leg = -w.visit.queryCount
-	lease, err := w.server.decoys.RestoreSlot(ctx, binding, openSnapshot, w.reportProgress)
+	lease, isComplete, err := w.server.decoys.RestoreSlot(ctx, binding, openSnapshot, w.reportProgress)
 	if errors.Is(err, pool.ErrUnavailable) {
 		return nil, fmt.Errorf("%w: %w", slotarchive.ErrNoHost, err)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return restoredSlot{lease, w.connection, visit.Slot{Decoy: lease.Decoy(), SessionID: binding.SessionID, Leg: binding.Leg}}, nil
+	return restoredSlot{lease, w.connection, visit.Slot{Decoy: lease.Decoy(), SessionID: binding.SessionID, Leg: binding.Leg}, isComplete}, nil
 }
 
 // restoredSlot implements slotarchive.Candidate.
@@ -148,7 +152,10 @@ type restoredSlot struct {
 	*pool.Lease
 	connection *connection
 	name       visit.Slot
+	isComplete bool
 }
+
+func (s restoredSlot) IsComplete() bool { return s.isComplete }
 
 func (s restoredSlot) Retain() visit.Slot {
 	s.Lease.Retain()

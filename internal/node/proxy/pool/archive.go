@@ -56,37 +56,38 @@ func (p *Pool) IsSilent(decoyName string) bool {
 
 // RestoreSlot returns the lease of a new slot with the state of a snapshot. It calls openSnapshot once a host
 // is ready for it, and reportProgress whenever the wait for that has advanced. An error wraps ErrUnavailable
-// if no host has tried the snapshot.
-func (p *Pool) RestoreSlot(ctx context.Context, binding protocol.Binding, openSnapshot func() io.ReadCloser, reportProgress func()) (*Lease, error) {
+// if no host has tried the snapshot. isComplete is false if a server of the slot stays down.
+func (p *Pool) RestoreSlot(ctx context.Context, binding protocol.Binding, openSnapshot func() io.ReadCloser, reportProgress func()) (_ *Lease, isComplete bool, _ error) {
 	lease, err := p.Open(ctx, Request{Tier: protocol.Full, Binding: binding, transfer: link.TransferRestore})
 	if err != nil {
 		if link.IsRefusal(err, link.ErrRestoreQueued) {
 			reportProgress()
 		}
-		return nil, err
+		return nil, false, err
 	}
 	defer context.AfterFunc(ctx, func() { lease.Close() })()
-	if err = waitForEndMarker(lease, reportProgress); err == nil {
+	var result protocol.Message
+	if _, err = waitForEndMarker(lease, reportProgress); err == nil {
 		err = writeSnapshot(lease, openSnapshot())
 	}
 	if err == nil {
-		err = waitForEndMarker(lease, reportProgress)
+		result, err = waitForEndMarker(lease, reportProgress)
 	}
 	if err != nil {
 		lease.Close()
-		return nil, fmt.Errorf("restore on decoy %s: %w", lease.Decoy(), err)
+		return nil, false, fmt.Errorf("restore on decoy %s: %w", lease.Decoy(), err)
 	}
-	return lease, nil
+	return lease, !result.Has(protocol.Approximate), nil
 }
 
-func waitForEndMarker(lease *Lease, reportProgress func()) error {
+func waitForEndMarker(lease *Lease, reportProgress func()) (protocol.Message, error) {
 	for {
 		message, err := lease.Read()
 		if err != nil {
-			return err
+			return message, err
 		}
 		if reportProgress(); message.Has(protocol.End) {
-			return nil
+			return message, nil
 		}
 	}
 }

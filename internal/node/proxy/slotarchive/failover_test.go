@@ -108,25 +108,33 @@ func TestSuccessorWithoutTheHandoffUndoesItsArchive(t *testing.T) {
 	})
 }
 
-func TestLoginLeavesASilentSlotOnlyAfterItsConnections(t *testing.T) {
-	const silenceDuration = 10 * time.Second
-	for _, returns := range []bool{true, false} {
+func TestLoginWaitsForASilentSlotByWhatASwitchWouldLose(t *testing.T) {
+	for _, test := range []struct {
+		hasConnection, hasFailedServer bool
+		silenceSeconds                 time.Duration
+		isKept                         bool
+	}{
+		{silenceSeconds: 2},
+		{hasConnection: true, silenceSeconds: 4, isKept: true},
+		{hasConnection: true, silenceSeconds: 6},
+		{hasFailedServer: true, silenceSeconds: 14, isKept: true},
+		{hasFailedServer: true, silenceSeconds: 16},
+	} {
 		runModel(t, 0, func(v *visitModel) {
 			member, name := v.joinVisit("idle"), v.readState().Slot
 			defer member.Leave()
-			session, err := v.openSession(v.ctx, member, name)
-			testenv.RequireNoError(v.t, err)
-			testenv.RequireNoError(v.t, v.runCommands(v.ctx, session))
-			v.expectCopy(copyBound)
-			v.setPaused(name.Decoy, true)
-			if returns {
-				time.AfterFunc(silenceDuration, func() { v.setPaused(name.Decoy, false) })
-			} else {
-				time.AfterFunc(silenceDuration, member.Leave)
+			if test.hasConnection {
+				session, err := v.openSession(v.ctx, member, name)
+				testenv.RequireNoError(v.t, err)
+				testenv.RequireNoError(v.t, v.runCommands(v.ctx, session))
 			}
+			v.expectCopy(copyBound)
+			v.update(func() { v.hasFailedServer = test.hasFailedServer })
+			v.setPaused(name.Decoy, true)
+			time.AfterFunc(test.silenceSeconds*time.Second, func() { v.setPaused(name.Decoy, false) })
 			testenv.RequireNoError(v.t, v.runConnection())
-			if after := v.readState().Slot; (after == name) != returns {
-				v.t.Errorf("the slot is %v after %v, and the host has returned: %t", after, name, returns)
+			if after := v.readState().Slot; (after == name) != test.isKept {
+				v.t.Errorf("%+v: the slot is %v after %v", test, after, name)
 			}
 		})
 	}

@@ -15,6 +15,8 @@ const (
 	// A login whose slot is silent begins a restore after restoreDelay, and switches to it switchDelay after
 	// it has connected, or after minSwitchDelay. A host that answers before then keeps the visit, with its running programs.
 	restoreDelay, minSwitchDelay, switchDelay = 100 * time.Millisecond, 600 * time.Millisecond, time.Second
+	// usedSwitchDelay applies instead if the slot has a connection, which the switch would close.
+	usedSwitchDelay = 5 * time.Second
 	// silencePollInterval spaces the checks of a host and of the visit's state.
 	silencePollInterval = 50 * time.Millisecond
 	// attemptLimit is the number of failed restores at which a login gives the archive up.
@@ -28,11 +30,15 @@ var ErrNoHost = errors.New("no host can restore the visit's archive now")
 type Targets interface {
 	// IsSilent reports whether the host of decoyName does not answer.
 	IsSilent(decoyName string) bool
+	// GetGracePeriod returns the silence that a host is expected to outlast.
+	GetGracePeriod() time.Duration
 	RestoreSlot(ctx context.Context, openSnapshot func() io.ReadCloser) (Candidate, error)
 }
 
 // Candidate is a restored slot that is not yet the visit's.
 type Candidate interface {
+	// IsComplete is false if a server stays down, so that only the former slot may have its rows.
+	IsComplete() bool
 	// Retain makes the slot outlive Close, and returns its name.
 	Retain() visit.Slot
 	// Promote makes the slot's reports count, after Close.
@@ -52,10 +58,11 @@ func Restore(ctx context.Context, member *visit.Member, targets Targets, basis v
 	return err
 }
 
-// ReplaceSilentSlot runs beside a login's open in awaited, until ctx ends. It leaves a slot that has a connection,
-// which may outlast the silence. If it reports true, the login must give that open up, and read the visit's state again.
+// ReplaceSilentSlot runs beside a login's open in awaited, until ctx ends. If it reports true,
+// the login must give that open up, and read the visit's state again.
 func ReplaceSilentSlot(ctx context.Context, member *visit.Member, targets Targets, awaited visit.Slot) (isReplaced bool, _ error) {
-	switchTime := time.Now().Add(max(minSwitchDelay, switchDelay-time.Since(member.GetBinding().StartTime)))
+	startTime := time.Now()
+	switchTime := startTime.Add(max(minSwitchDelay, switchDelay-time.Since(member.GetBinding().StartTime)))
 	var candidate Candidate
 	var basis visit.State
 	for delay := restoreDelay; sleep.For(ctx, delay); delay = silencePollInterval {
@@ -65,13 +72,15 @@ func ReplaceSilentSlot(ctx context.Context, member *visit.Member, targets Target
 			break
 		}
 		switch {
-		case !CanRestore(status) || status.IsSlotUsed || !targets.IsSilent(awaited.Decoy):
+		case !CanRestore(status) || !targets.IsSilent(awaited.Decoy):
 		case candidate == nil:
 			var err error
 			basis = status.State
 			if candidate, err = restoreArchive(ctx, member, targets, basis); err != nil {
 				return false, err
 			}
+		case status.IsSlotUsed && time.Since(startTime) < usedSwitchDelay:
+		case !candidate.IsComplete() && time.Since(startTime) < targets.GetGracePeriod():
 		case !time.Now().Before(switchTime):
 			switchSlot(ctx, member, candidate, basis)
 			return true, nil

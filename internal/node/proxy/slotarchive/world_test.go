@@ -60,6 +60,8 @@ type world struct {
 	hosts      map[string]*modelHost
 	lastNumber int
 	hasFaults  bool
+	// hasFailedServer applies to each restored slot.
+	hasFailedServer bool
 }
 
 func newWorld(ctx context.Context, seed uint64) *world {
@@ -208,6 +210,8 @@ func (w *world) startJob(job link.ArchiveJob, lifetime time.Duration) {
 	NewArchiver(ctx, w.newProxy(ctx), w, func(string) {}).StartJob(job)
 }
 
+func (*world) GetGracePeriod() time.Duration { return 15 * time.Second }
+
 func (w *world) IsSilent(name string) (isSilent bool) {
 	w.update(func() { isSilent = w.hosts[name].isPaused })
 	return isSilent
@@ -244,6 +248,8 @@ func (c *modelCandidate) Retain() visit.Slot {
 	c.isRetained = true
 	return c.name
 }
+
+func (c *modelCandidate) IsComplete() bool { return !c.hasFailedServer }
 
 func (*modelCandidate) Promote() {}
 
