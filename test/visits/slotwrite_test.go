@@ -151,7 +151,7 @@ func TestSnapshotDoesNotProlongARunningStatement(t *testing.T) {
 	database := v.openClient()
 	// A restart of the wait would add the 2 s of idleness that precede the snapshot.
 	const sleepSeconds, limitSeconds = 8, 10
-	database.expectLine(fmt.Sprintf("CREATE TABLE t (v int); SELECT clock_timestamp() < statement_timestamp() + '%d s' FROM pg_sleep(%d)", limitSeconds, sleepSeconds), "t")
+	database.expectLine(fmt.Sprintf("SELECT clock_timestamp() < statement_timestamp() + '%d s' FROM pg_sleep(%d)", limitSeconds, sleepSeconds), "t")
 	if v.sumCounters("slot_archives_total", "saved") == 0 {
 		t.Error("the slot was not saved during the statement")
 	}

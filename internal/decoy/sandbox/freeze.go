@@ -115,9 +115,7 @@ func freezeDescendants(pid int, sleepers *sleeperState, freezer *cgroup.Freezer)
 		}
 		err := waitForStops(tracees, startTime)
 		for _, threadID := range tracees {
-			if !sleepers.isServer(threadID) { // A server repeats its call with the remaining time.
-				restartSystemCall(threadID)
-			}
+			restartSystemCall(threadID, sleepers.isServer(threadID))
 		}
 		if allTracees = append(allTracees, tracees...); err != nil {
 			return allTracees, stopErr, err

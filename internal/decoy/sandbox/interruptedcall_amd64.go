@@ -15,12 +15,14 @@ import (
 
 // restartSystemCall makes a stopped tracee repeat a call that the stop has failed with EINTR, such as
 // epoll_wait. Its timeout starts again. The call still fails if a signal's handler runs first.
-func restartSystemCall(threadID int) {
+// A server repeats a timed epoll_wait by itself, with the remaining time.
+func restartSystemCall(threadID int, isServer bool) {
 	// restartUnlessHandled is the kernel's -ERESTARTNOHAND.
 	restartUnlessHandled := int64(-514)
 	var registers unix.PtraceRegs // The offsets also apply to a 32-bit tracee.
 	number, result := readRegister(threadID, unsafe.Offsetof(registers.Orig_rax)), readRegister(threadID, unsafe.Offsetof(registers.Rax))
-	if number >= 0 && result == -int32(unix.EINTR) {
+	isTimedWait := (number == unix.SYS_EPOLL_WAIT || number == unix.SYS_EPOLL_PWAIT) && readRegister(threadID, unsafe.Offsetof(registers.R10)) > 0
+	if number >= 0 && result == -int32(unix.EINTR) && (!isServer || !isTimedWait) {
 		// The thread may have been killed.
 		_, _ = unix.PtracePokeUser(threadID, unsafe.Offsetof(registers.Rax), binary.NativeEndian.AppendUint64(nil, uint64(restartUnlessHandled)))
 	}

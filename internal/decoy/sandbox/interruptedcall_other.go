@@ -5,7 +5,7 @@ package sandbox
 // partialTransfer is never created. On arm64, the result of a call has replaced its first argument by the time of a stop.
 type partialTransfer struct{}
 
-func restartSystemCall(int) {}
+func restartSystemCall(int, bool) {}
 
 func findPartialTransfer(int) *partialTransfer { return nil }
 
