@@ -89,7 +89,7 @@ With 40 replayable SSH sessions in slots, in two alternating runs at a load aver
 
 A [scan](slot-replication.md#remaining-steps) would spare the snapshot after a command that has only read.
 
-**Evidence.** The model passed 2,000 seeds, in which it loses jobs and reports, abandons leases, and requires a copy 4.5 s after the last message and 10 s after the last fault. It fails without the flag, and without jobs for a slot with a lease. It also found [removed-slot](bugs/removed-slot.md). An independent checker recorded 1,157 visits with 16,426 confirmed writes through 57 faults, most of them losses of a full host. It found no older state, and no lost visit that had been idle for 6 s or gone for 4 s. 235 busy ones were lost.
+**Evidence.** The model passed 2,000 seeds, in which it loses jobs and reports, abandons leases, and requires a copy 4.5 s after the last message and 10 s after the last fault. It fails without the flag, and without jobs for a slot with a lease. It also found [removed-slot](bugs/removed-slot.md). An independent checker recorded 1,157 visits with 16,426 confirmed writes through 57 faults, most of them losses of a full host. It found no older state, and no lost visit that had been idle for 6 s or gone for 4 s. 235 busy ones were lost. A run with `packet_splice`, 850 visits and 36 faults had the same result, with 129 busy ones.
 
 **Wrong guess.** The first design had no snapshot after a session's end if the visit was clean. Nothing that the attacker had seen would have been missing, but `.bash_history` would. A tester then found two regressions: snapshots beside a running statement [prolonged `pg_sleep`](bugs/rv-2.md), and [logins stalled](bugs/rv-3.md).
 

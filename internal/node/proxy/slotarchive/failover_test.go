@@ -111,14 +111,14 @@ func TestSuccessorWithoutTheHandoffUndoesItsArchive(t *testing.T) {
 func TestLoginWaitsForASilentSlotByWhatASwitchWouldLose(t *testing.T) {
 	for _, test := range []struct {
 		hasConnection, hasFailedServer bool
-		silenceSeconds                 time.Duration
+		silence                        time.Duration
 		isKept                         bool
 	}{
-		{silenceSeconds: 2},
-		{hasConnection: true, silenceSeconds: 4, isKept: true},
-		{hasConnection: true, silenceSeconds: 6},
-		{hasFailedServer: true, silenceSeconds: 14, isKept: true},
-		{hasFailedServer: true, silenceSeconds: 16},
+		{silence: 2 * time.Second},
+		{hasConnection: true, silence: 4 * time.Second, isKept: true},
+		{hasConnection: true, silence: 6 * time.Second},
+		{hasFailedServer: true, silence: 14 * time.Second, isKept: true},
+		{hasFailedServer: true, silence: 16 * time.Second},
 	} {
 		runModel(t, 0, func(v *visitModel) {
 			member, name := v.joinVisit("idle"), v.readState().Slot
@@ -131,7 +131,7 @@ func TestLoginWaitsForASilentSlotByWhatASwitchWouldLose(t *testing.T) {
 			v.expectCopy(copyBound)
 			v.update(func() { v.hasFailedServer = test.hasFailedServer })
 			v.setPaused(name.Decoy, true)
-			time.AfterFunc(test.silenceSeconds*time.Second, func() { v.setPaused(name.Decoy, false) })
+			time.AfterFunc(test.silence, func() { v.setPaused(name.Decoy, false) })
 			testenv.RequireNoError(v.t, v.runConnection())
 			if after := v.readState().Slot; (after == name) != test.isKept {
 				v.t.Errorf("%+v: the slot is %v after %v", test, after, name)
