@@ -19,11 +19,13 @@ const (
 	returnDialInterval = 250 * time.Millisecond
 	// returnTimeout is how long such owners wait for the records of the proxies. It covers the redial of a link.
 	returnTimeout = 3 * time.Second
+	// waitingFlag is the bit of view.ErasureID that has erasure.isWaiting.
+	waitingFlag = 1
 )
 
 // erasure is the state of an owner that has started without files.
 type erasure struct {
-	// id is random. It is 0 for any other owner, once its recovery has begun.
+	// id is random and even. It is 0 for any other owner, once its recovery has begun.
 	id uint64
 	// waitTimer runs until returnTimeout after the start, the latest step of the recovery, and the latest returned record.
 	waitTimer *time.Timer
@@ -33,7 +35,7 @@ type erasure struct {
 func (d *Directory) startErasureWait() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.erasure = erasure{id: rand.Uint64() | 1, isWaiting: true}
+	d.erasure = erasure{id: 2 * (1 + rand.Uint64N(1<<62)), isWaiting: true}
 	d.erasure.waitTimer = time.AfterFunc(returnTimeout, func() {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
@@ -58,8 +60,11 @@ func (d *Directory) restartErasureWaitLocked() {
 
 // getErasureIDLocked returns view.ErasureID.
 func (d *Directory) getErasureIDLocked() uint64 {
-	if !d.isErasedLocked() || !d.erasure.isWaiting {
+	switch {
+	case !d.isErasedLocked():
 		return 0
+	case d.erasure.isWaiting:
+		return d.erasure.id | waitingFlag
 	}
 	return d.erasure.id
 }
@@ -89,6 +94,7 @@ func (d *Directory) receiveRecords(caller *call) error {
 // recordErasureID reports whether the client has known the named owner before the start that
 // has erasureID. The owners of a new deployment thus wait for nobody.
 func (c *Client) recordErasureID(ownerName string, erasureID uint64) (isNewErasure bool) {
+	erasureID &^= waitingFlag
 	firstID, found := c.firstErasureIDs.Load(ownerName)
 	if !found {
 		firstID, _ = c.firstErasureIDs.LoadOrStore(ownerName, erasureID)
@@ -112,7 +118,9 @@ func (m *Member) awaitsRecordsLocked(group ownerGroup) bool {
 	return lackingCount >= max(group.quorumSize, 1)
 }
 
-func (o *ownerLink) awaitsRecords() bool { return o.view != nil && o.hasNewErasure }
+func (o *ownerLink) awaitsRecords() bool {
+	return o.view != nil && o.view.ErasureID&waitingFlag != 0 && o.hasNewErasure
+}
 
 // returnRecords keeps a call to each owner of a cached record until ctx ends.
 func (c *Client) returnRecords(ctx context.Context) {

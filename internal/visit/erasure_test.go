@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/protocol"
 )
 
 // runWithReturningProxy lets the proxy of enterVisit return its records.
@@ -131,6 +133,21 @@ func TestOneErasedOwnerDelaysNoLogin(t *testing.T) {
 		defer leaveVisit(m)
 		if duration := time.Since(startTime); duration > answerTimeout {
 			t.Errorf("the login took %s, expected at most %s", duration, answerTimeout)
+		}
+	})
+}
+
+func TestProxyThatStartsLongAfterNewOwnersDelaysNoLogin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &testCluster{directories: map[string]*Directory{}, conns: map[string][]protocol.Conn{}}
+		c.Client = NewClient(c.dialAgent)
+		c.growInventory(3)
+		time.Sleep(2 * returnTimeout)
+		c.repairRecords(t.Context(), c.listInventories())
+		startTime, m := time.Now(), c.joinVisit(0)
+		defer leaveVisit(m)
+		if _, err := m.Enter(t.Context()); err != nil || time.Since(startTime) > answerTimeout {
+			t.Errorf("the login took %s, with the error %v, expected at most %s", time.Since(startTime), err, answerTimeout)
 		}
 	})
 }

@@ -245,7 +245,7 @@ type view struct {
 	// RemainingBytes is the size of the further deltas that the owner has space for.
 	RemainingBytes int64
 	Recovery       recovery
-	// ErasureID is set while an owner that has started without files waits for the records of the proxies.
+	// ErasureID identifies a start without files. It has waitingFlag while that owner waits for the records of the proxies.
 	ErasureID uint64
 	// JoinEpoch was the owner's when the member joined.
 	JoinEpoch Epoch
