@@ -1,6 +1,7 @@
 package visits
 
 import (
+	"bufio"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -136,8 +137,14 @@ func TestVisitsKeepTheirMachineAcrossChangesOfRolesAndPorts(t *testing.T) {
 	c.applyChange(t, func(f deploymentFiles) { f.persona.Roles[1] = newShopRole("second=2222222\n") })
 	v.withSource(4).expectOnce("cat /var/shop/settings", "second=2222222")
 	reads.expectUnchanged()
-	c.applyChange(t, func(f deploymentFiles) { f.addPorts(v.Address, "smtp") })
+	c.applyChange(t, func(f deploymentFiles) { f.addPorts(v.Address, "smtp", "telnet") })
 	expectContains(t, v.withSource(5).runOnce("hostname"), "mx-")
+	telnet := emulated
+	telnet.Port = servicePorts["telnet"]
+	socket := telnet.dial(1)[0]
+	banner, _ := bufio.NewReader(socket).ReadString(':') // The prompt has the first colon.
+	socket.Close()
+	expectContains(t, banner, emulated.runOnce("hostname")+" login:")
 	reads.expectUnchanged()
 
 	// Neither the other proxy nor the restarted one has ever had the first role.

@@ -192,6 +192,7 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 	}
 	defer c.leaveVisit()
 	c.isDormant.Store(c.startsDormant())
+	c.adoptHostname()
 	attacker, login, err := c.adapter.Accept(c.socket.ctx, &c.socket, c)
 	switch {
 	case err != nil && c.visit.loginErr != nil:

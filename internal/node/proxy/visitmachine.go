@@ -1,8 +1,10 @@
 package proxy
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
@@ -69,6 +71,20 @@ func (c *connection) bindKernel() {
 		protocolName = "ssh"
 	}
 	b.Kernel = protocol.FindKernel(c.settings.findPersona(b.Persona), protocolName)
+}
+
+// adoptHostname gives Telnet's login prompt the name of the visit's machine. Silent owners delay it only briefly, since the login waits for them.
+func (c *connection) adoptHostname() {
+	const timeout = 500 * time.Millisecond
+	if c.binding.Frontend == "" || !c.sharesMachine() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(c.socket.ctx, timeout)
+	defer cancel()
+	if state, _, err := c.visit.member.ReadState(ctx); err == nil && c.adoptIdentity(state) == nil && c.binding.Hostname != c.identity.Hostname {
+		c.identity = new(*c.identity)
+		c.identity.Hostname = c.binding.Hostname
+	}
 }
 
 // adoptIdentity gives a session that has no leg yet the machine on which the visit of state has begun.
