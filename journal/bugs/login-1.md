@@ -9,5 +9,5 @@ State: fixed
   from the host name. Those salts tell the login's query that the persona's accounts still apply.
 - **Options:** a yescrypt hash takes tens of milliseconds. Two at each bind would delay every handoff, and keep speculative slots from being reused. No system call precedes
   PAM's check in both programs. So the names `su`, `sudo`, `passwd`, `chsh` and `chfn` in a command or an uploaded script are the trigger.
-- **Remaining:** a binary that calls them first, or a script from an earlier connection, is still rejected. Only the login's password and root's first one work.
+- **Remaining:** a binary that calls them first, or a script from an earlier connection, is still rejected. `TestKnownIssueOfAProgramThatCallsSuWithoutNamingIt` shows that. Only the login's password and root's first one work.
 - **Test:** `TestVisitLogsInWithItsOwnCredentials` and `TestVisitLogsInToOpenSSH`, case "passwd and su".

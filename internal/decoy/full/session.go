@@ -3,6 +3,7 @@ package full
 import (
 	"cmp"
 	"context"
+	"maps"
 
 	"decoysplice/internal/decoy/sandbox"
 	"decoysplice/internal/protocol"
@@ -44,7 +45,7 @@ func (s *slotService) openSession(ctx context.Context, binding protocol.Binding)
 			conn = preparingConn{Conn: conn, slot: s.sandboxSlot, user: binding.Login.User}
 		}
 		if len(binding.Passwords[shell.Protocol]) > 0 && sandbox.HasIDRanges() {
-			conn = &passwordConn{Conn: conn, slot: s.sandboxSlot, passwords: binding.Passwords[shell.Protocol]}
+			conn = &passwordConn{Conn: conn, slot: s.sandboxSlot, passwords: maps.Clone(binding.Passwords[shell.Protocol]), due: map[string]string{}}
 		}
 		conn = s.sandbox.AddState(conn, binding, s.addLoginUser)
 	}

@@ -12,37 +12,57 @@ import (
 	"decoysplice/internal/protocol"
 )
 
-// passwordProgram matches the name of a program that checks a password against /etc/shadow.
-var passwordProgram = regexp.MustCompile(`(^|[^\w/.-]|bin/)(su|sudo|passwd|chsh|chfn)($|[^\w/.-])`)
+var (
+	// passwordProgram matches the name of a program that checks a password against /etc/shadow.
+	passwordProgram = regexp.MustCompile(`(?:^|[^\w/.-]|bin/)(su|sudo|passwd|chsh|chfn)(?:$|[^\w/.-])`)
+	// lookupCommand matches a command that names programs without running them.
+	lookupCommand = regexp.MustCompile(`\b(which|whereis|type|command -[vV]|ls|stat|file|man|grep|getent)\s[^;|&\n($]*`)
+)
 
 // passwordConn is a shell session that writes the hashes of passwords to /etc/shadow once a program may check one.
 // Each takes about 30 ms, which would delay a handoff and waste a speculative slot.
 type passwordConn struct {
 	protocol.Conn
 	slot *sandboxSlot
-	// passwords is keyed by user, and nil once they are written.
-	passwords map[string]string
-	isNeeded  bool
+	// passwords is keyed by user, and has those that no program has needed yet. due has those to write before the next command.
+	passwords, due map[string]string
+}
+
+// selectPasswords makes the password of the login due for each program in script, and that of root only for su.
+func (c *passwordConn) selectPasswords(script []byte) {
+	for _, match := range passwordProgram.FindAllSubmatch(lookupCommand.ReplaceAll(script, nil), -1) {
+		for user, password := range c.passwords {
+			if user != "root" || string(match[1]) == "su" {
+				c.due[user] = password
+				delete(c.passwords, user)
+			}
+		}
+	}
 }
 
 func (c *passwordConn) Write(inputs ...protocol.Message) error {
 	const maxSearchedSize = 64 << 10
-	for index := 0; index < len(inputs) && c.passwords != nil; index++ {
-		input := inputs[index]
-		data := input.Data[:min(len(input.Data), maxSearchedSize)]
-		c.isNeeded = c.isNeeded || passwordProgram.MatchString(input.Command) || bytes.Contains(data, []byte("#!/")) && passwordProgram.Match(data)
-		if !c.isNeeded || input.Command == "" || input.Has(protocol.Emulated) {
+	start := 0
+	for index, input := range inputs {
+		if len(c.passwords) > 0 {
+			c.selectPasswords([]byte(input.Command))
+			if data := input.Data[:min(len(input.Data), maxSearchedSize)]; bytes.Contains(data, []byte("#!/")) {
+				c.selectPasswords(data)
+			}
+		}
+		if len(c.due) == 0 || input.Command == "" || input.Has(protocol.Emulated) {
 			continue
 		}
-		if index > 0 {
-			if err := c.Conn.Write(inputs[:index]...); err != nil {
+		if start < index {
+			if err := c.Conn.Write(inputs[start:index]...); err != nil {
 				return err
 			}
 		}
-		c.slot.writePasswordHashes(c.passwords)
-		c.passwords, inputs = nil, inputs[index:]
+		start = index
+		c.slot.writePasswordHashes(c.due)
+		clear(c.due)
 	}
-	return c.Conn.Write(inputs...)
+	return c.Conn.Write(inputs[start:]...)
 }
 
 // writePasswordHashes keeps the salts by which readAccount knows that the persona's accounts still apply.
@@ -53,7 +73,7 @@ func (s *sandboxSlot) writePasswordHashes(passwords map[string]string) {
 		command := sandbox.Command{Script: readScript("shadow-password.sh"), User: "root", Environment: []string{
 			"LOGIN_USER=" + user, "INITIAL_HASH=" + layout.DerivePasswordHash(s.binding, user), "PASSWORD_HEX=" + hex.EncodeToString([]byte(password)),
 		}}
-		if err := s.sandbox.Run(ctx, command, nil); err != nil {
+		if err := s.sandbox.RunUnrecorded(ctx, command); err != nil {
 			slog.Debug("a slot's programs reject the persona's password", "user", user, "error", err)
 		}
 	}

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -40,4 +41,10 @@ func (a *appliedDeltas) hasChangeTime(changeTime time.Time) bool {
 	return slices.ContainsFunc(a.intervals, func(interval *[2]time.Time) bool {
 		return !changeTime.Before(interval[0]) && (interval[1].IsZero() || !changeTime.After(interval[1]))
 	})
+}
+
+// RunUnrecorded is Run for a command whose writes to the files of servers and to /etc/shadow are not the visit's.
+func (s *Sandbox) RunUnrecorded(ctx context.Context, command Command) error {
+	defer s.appliedDeltas.beginInterval()()
+	return s.Run(ctx, command, nil)
 }

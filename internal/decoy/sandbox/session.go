@@ -81,6 +81,9 @@ func (s *Sandbox) OpenShell(ctx context.Context, binding protocol.Binding) (prot
 
 // EnsureAccount creates the account of a login unless it exists.
 func (s *Sandbox) EnsureAccount(ctx context.Context, name string) (control.Account, error) {
+	if name != "root" { // A new account is not a write of the visit.
+		defer s.appliedDeltas.beginInterval()()
+	}
 	reply, err := s.call(ctx, &control.EnsureAccount{Name: name}, 0)
 	account, initial := reply.Account, s.resolveAccount(name)
 	if name == "root" {

@@ -39,8 +39,8 @@ var ignoredPath = regexp.MustCompile(`^/(run/(utmp|sshd\.pid|motd\.dynamic(\.new
 	`dev/shm/PostgreSQL\.\d+|run/postgresql/(\.s\.PGSQL\.\d+\.lock|\d+-main\.pid)|` +
 	`var/lib/postgresql/\d+/main/((base|global|pg_\w+)/.*|postmaster\.(pid|opts))|var/lib/mysql/((ib|aria_log|ddl_recovery)[^/]*|.*\.(ibd|frm|opt|M[AY][DI])))$`)
 
-// serverPath matches what the late start of a server writes.
-var serverPath = regexp.MustCompile(`^/((var/lib/(postgresql|mysql)|run/mysqld|etc/(ssh|pam\.d))/|tmp/#\d+$)`)
+// serverPath matches what the late start of a server writes, and the hashes of the persona's passwords.
+var serverPath = regexp.MustCompile(`^/((var/lib/(postgresql|mysql)|run/mysqld|etc/(ssh|pam\.d))/|tmp/#\d+$|etc/shadow$)`)
 
 func (r *Recorder) isServerFile(filePath string, status *unix.Statx_t) bool {
 	return ignoredPath.MatchString(filePath) || serverPath.MatchString(filePath) && r.options.IsDeltaTime(convertTime(status.Ctime))
