@@ -36,6 +36,8 @@ type listedBallot struct {
 	OpenIDs []uint64 `json:"open_ids,omitempty"`
 	// NextFrame is the result of State.getNextFrame.
 	NextFrame uint64 `json:"next_frame,omitempty"`
+	// Accepted has the visit's chosen passwords.
+	Accepted []Attempt `json:"accepted,omitempty"`
 }
 
 // listedRecord is a listedBallot on the proxy's clock.
@@ -75,11 +77,15 @@ func (d *Directory) listBallots(keys []Key) (page ballotPage) {
 	defer d.mutex.Unlock()
 	for _, key := range keys {
 		e := d.entries[key]
-		if e == nil || e.promise == (ballot{}) && len(e.blobs) == 0 {
+		if e == nil {
+			continue
+		}
+		accepted := listAccepted(e.record.Attempts)
+		if e.promise == (ballot{}) && len(e.blobs) == 0 && len(accepted) == 0 {
 			continue
 		}
 		listed := listedBallot{Key: key, Ballot: e.record.Ballot, TTL: d.getTTLLocked(e), Promise: e.promise, Blobs: e.record.listBlobs(), CopySizes: map[uint64]int64{}}
-		listed.NextFrame = e.record.getNextFrame()
+		listed.NextFrame, listed.Accepted = e.record.getNextFrame(), accepted
 		for id, stored := range e.blobs {
 			if stored.hasAuthor {
 				listed.OpenIDs = append(listed.OpenIDs, id)

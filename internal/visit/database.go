@@ -111,7 +111,7 @@ func createDatabase(path string, content databaseContent, isDamaged bool) (*bbol
 	return database, nil
 }
 
-// updateDatabase deletes each of the entries that has no promise.
+// updateDatabase deletes each of the entries that has neither a promise nor passwords.
 func updateDatabase(database *bbolt.DB, changes databaseContent) error {
 	entries := map[string]*storedEntry{}
 	for index, stored := range changes.entries {
@@ -126,7 +126,7 @@ func updateDatabase(database *bbolt.DB, changes databaseContent) error {
 		err = errors.Join(format.Put(versionKey, []byte(storeVersion)), format.Put(identityKey, []byte(changes.identity)))
 		// bbolt splits a page only at the commit, so insertions in another order take quadratic time.
 		for _, name := range slices.Sorted(maps.Keys(entries)) {
-			if entries[name].Promise == (ballot{}) {
+			if entries[name].Promise == (ballot{}) && len(entries[name].Record.Attempts) == 0 {
 				err = errors.Join(err, bucket.Delete([]byte(name)))
 				continue
 			}

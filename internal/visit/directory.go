@@ -55,9 +55,11 @@ type entry struct {
 	copiedBallot ballot
 	// loggedBallot and loggedPromise are synced.
 	loggedBallot, loggedPromise ballot
-	blobs                       map[uint64]*storedBlob // by id
-	storedBytes                 int64
-	members                     map[*memberConn]struct{}
+	// loggedAttempts has the accepted ones that are synced.
+	loggedAttempts []Attempt
+	blobs          map[uint64]*storedBlob // by id
+	storedBytes    int64
+	members        map[*memberConn]struct{}
 	// memberCounts has the session id as its key.
 	memberCounts map[string]int
 	// slotUserCounts counts the members by their request.UsedSlot.
@@ -248,7 +250,7 @@ func (c *memberConn) applyRequestLocked(next request) {
 	c.setUsedSlot(next.UsedSlot)
 	c.updateOutdatedLocked()
 	d.updateExpiryLocked(e)
-	if e.record.Ballot != previousRecord.Ballot || e.promise != previousPromise {
+	if !e.record.isEqual(previousRecord) || e.promise != previousPromise {
 		d.store.markChanged(e.key)
 	}
 	c.changed.Signal()
@@ -354,7 +356,7 @@ func (d *Directory) stopExpiryLocked(e *entry) {
 	}
 	e.expiry.Stop()
 	e.expiry = nil
-	if e.record.hasState() {
+	if !e.record.isEmpty() {
 		d.store.markChanged(e.key)
 	}
 }
@@ -378,7 +380,7 @@ func (d *Directory) startExpiryLocked(e *entry, timeout time.Duration) {
 		}
 	})
 	e.expiry, e.expiryTime = timer, e.departureTime.Add(timeout)
-	if e.record.hasState() {
+	if !e.record.isEmpty() {
 		d.store.markChanged(e.key)
 	}
 }

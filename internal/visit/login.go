@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -30,6 +31,26 @@ func mergeAttempts(sorted, added []Attempt) []Attempt {
 		merged[index].IsAccepted = merged[index].IsAccepted || attempt.IsAccepted
 	}
 	return merged
+}
+
+func (r Record) isEmpty() bool { return !r.hasState() && len(r.Attempts) == 0 }
+
+// getLifetime returns for how long an owner keeps r, at most, once its visit has been left.
+func (r Record) getLifetime(returnTTL time.Duration) time.Duration {
+	if r.hasState() || len(r.Attempts) == 0 {
+		return returnTTL
+	}
+	return returnTTL + passwordTTL
+}
+
+// listAccepted returns the chosen passwords, of which each user has one.
+func listAccepted(attempts []Attempt) []Attempt {
+	return slices.DeleteFunc(slices.Clone(attempts), func(attempt Attempt) bool { return !attempt.IsAccepted })
+}
+
+// lacksAttempts reports whether sorted would change by a merge with other.
+func lacksAttempts(sorted, other []Attempt) bool {
+	return len(other) > 0 && !slices.Equal(sorted, mergeAttempts(sorted, other))
 }
 
 // guess is an Attempt without a result.

@@ -167,6 +167,7 @@ func (d *Directory) mergeEntries(merged []repairedEntry) {
 	for _, other := range merged {
 		d.updateEntry(other.Key, func(e *entry) {
 			isNewer := other.Record.Ballot.isAbove(e.record.Ballot)
+			hadPasswords := len(e.record.Attempts) > 0
 			e.record, e.promise = mergeRecords(e.record, other.Record), getHigherBallot(e.promise, other.Promise)
 			if isNewer {
 				e.copiedBallot = e.record.Ballot
@@ -176,6 +177,10 @@ func (d *Directory) mergeEntries(merged []repairedEntry) {
 				d.stopExpiryLocked(e)
 				d.startExpiryLocked(e, ttl)
 				e.departureTime = e.expiryTime.Add(-d.returnTTL)
+			} else if !hadPasswords && len(e.record.Attempts) > 0 && !e.record.hasState() && len(e.members) == 0 {
+				d.stopExpiryLocked(e)
+				d.startExpiryLocked(e, cmp.Or(other.TTL, e.record.getLifetime(d.returnTTL)))
+				e.departureTime = e.expiryTime.Add(-e.record.getLifetime(d.returnTTL))
 			}
 			d.store.markChanged(e.key)
 			e.grantToken()

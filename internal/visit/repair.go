@@ -177,11 +177,11 @@ func (r *repairRound) findLatestEntries() map[Key]latestEntry {
 		}
 		for key, listed := range owner.listed {
 			latest, found := entries[key]
-			promise := getHigherBallot(latest.Promise, listed.Promise)
-			if !found || listed.Ballot.isAbove(latest.Ballot) {
+			promise, accepted := getHigherBallot(latest.Promise, listed.Promise), mergeAttempts(latest.Accepted, listed.Accepted)
+			if !found || listed.Ballot.isAbove(latest.Ballot) || listed.Ballot == latest.Ballot && len(accepted) > len(latest.Accepted) {
 				latest = latestEntry{listedBallot: listed, ownerName: name}
 			}
-			latest.Promise = promise
+			latest.Promise, latest.Accepted = promise, accepted
 			entries[key] = latest
 		}
 	}
@@ -196,7 +196,7 @@ func (r *repairRound) listOutdatedOwners(key Key, latest latestEntry) (outdated 
 			if owner == nil || owner.call == nil || slices.Contains(outdated, owner) {
 				continue
 			}
-			if own := owner.listed[key]; latest.Ballot.isAbove(own.Ballot) || latest.Promise.isAbove(own.Promise) {
+			if own := owner.listed[key]; latest.Ballot.isAbove(own.Ballot) || latest.Promise.isAbove(own.Promise) || lacksAttempts(own.Accepted, latest.Accepted) {
 				outdated = append(outdated, owner)
 			}
 		}
@@ -237,6 +237,7 @@ func (r *repairRound) pushPage(fetched []repairedEntry, latest map[Key]latestEnt
 	pages := map[*repairedOwner][]repairedEntry{}
 	for _, entry := range fetched {
 		entry.Promise = getHigherBallot(entry.Promise, latest[entry.Key].Promise)
+		entry.Record.Attempts = mergeAttempts(entry.Record.Attempts, latest[entry.Key].Accepted)
 		for _, owner := range r.listOutdatedOwners(entry.Key, latest[entry.Key]) {
 			pages[owner] = append(pages[owner], entry)
 		}

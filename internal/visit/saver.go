@@ -159,7 +159,7 @@ func (s *saver) takeChanges(includesAll bool) (changes databaseContent) {
 	defer d.mutex.Unlock()
 	if includesAll {
 		for key, e := range d.entries {
-			if e.promise != (ballot{}) {
+			if e.promise != (ballot{}) || len(e.record.Attempts) > 0 {
 				d.store.changedKeys[key] = struct{}{}
 			}
 		}

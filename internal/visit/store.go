@@ -177,9 +177,12 @@ func (d *Directory) loadState(phase recoveryPhase, blobSizes map[blobName]int64,
 func (d *Directory) loadEntryLocked(stored storedEntry) {
 	e := d.ensureEntryLocked(stored.Key)
 	if stored.Record.Ballot.isAbove(e.record.Ballot) {
-		e.record, e.copiedBallot = stored.Record, stored.Record.Ballot
+		e.copiedBallot = stored.Record.Ballot
+		d.stopExpiryLocked(e)
+	} else if e.record.isEmpty() && !stored.Record.isEmpty() {
 		d.stopExpiryLocked(e)
 	}
+	e.record = mergeRecords(e.record, stored.Record)
 	e.promise = getHigherBallot(e.promise, getHigherBallot(stored.Promise, stored.Record.Ballot))
 	e.isInterrupted = e.isInterrupted || stored.IsInterrupted
 	d.usage.updateEntry(e)
@@ -187,7 +190,7 @@ func (d *Directory) loadEntryLocked(stored storedEntry) {
 		return
 	}
 	remaining := time.Until(stored.ExpiryTime)
-	d.startExpiryLocked(e, min(remaining, d.returnTTL))
+	d.startExpiryLocked(e, min(remaining, e.record.getLifetime(d.returnTTL)))
 	if remaining <= 0 {
 		e.departureTime = time.Time{} // The other owners may have ended the visit.
 	} else if stored.DepartureTime.Before(e.departureTime) {
@@ -197,15 +200,17 @@ func (d *Directory) loadEntryLocked(stored storedEntry) {
 
 // logRecordLocked must succeed before e's record and promise are reported to a member. It releases the mutex meanwhile.
 func (d *Directory) logRecordLocked(e *entry) error {
-	if d.store == nil || !e.record.Ballot.isAbove(e.loggedBallot) && !e.promise.isAbove(e.loggedPromise) {
+	accepted := listAccepted(e.record.Attempts) // A rejected password costs no sync.
+	if d.store == nil || !e.record.Ballot.isAbove(e.loggedBallot) && !e.promise.isAbove(e.loggedPromise) && !lacksAttempts(e.loggedAttempts, accepted) {
 		return nil
 	}
-	stored := storedEntry{Key: e.key, Record: e.record, Promise: e.promise, ExpiryTime: time.Now().Add(d.returnTTL), DepartureTime: time.Now()}
+	stored := storedEntry{Key: e.key, Record: e.record, Promise: e.promise, ExpiryTime: time.Now().Add(e.record.getLifetime(d.returnTTL)), DepartureTime: time.Now()}
 	stored.IsInterrupted = e.isInterruptedByRestart()
 	if err := d.logEntriesLocked(stored); err != nil {
 		return fmt.Errorf("store the visit: %w", err)
 	}
 	e.loggedBallot, e.loggedPromise = getHigherBallot(e.loggedBallot, stored.Record.Ballot), getHigherBallot(e.loggedPromise, stored.Promise)
+	e.loggedAttempts = mergeAttempts(e.loggedAttempts, accepted)
 	return nil
 }
 
@@ -231,7 +236,7 @@ func (s *store) markChanged(key Key) {
 	s.changed.notify()
 }
 
-// buildStoredEntryLocked returns an entry without a promise for a visit that has ended.
+// buildStoredEntryLocked returns an entry without a promise for a visit that has ended, and then without passwords.
 func (d *Directory) buildStoredEntryLocked(key Key) storedEntry {
 	stored := storedEntry{Key: key}
 	e := d.entries[key]
@@ -242,7 +247,7 @@ func (d *Directory) buildStoredEntryLocked(key Key) storedEntry {
 		stored.Record, stored.Promise, stored.ExpiryTime = e.record, e.promise, d.getExpiryTimeLocked(e)
 		stored.DepartureTime = e.departureTime
 	default:
-		stored.Record, stored.Promise, stored.ExpiryTime = e.record, e.promise, time.Now().Add(renewalInterval+d.returnTTL)
+		stored.Record, stored.Promise, stored.ExpiryTime = e.record, e.promise, time.Now().Add(renewalInterval+e.record.getLifetime(d.returnTTL))
 		stored.DepartureTime = time.Now().Add(renewalInterval)
 	}
 	stored.IsInterrupted = e.isInterruptedByRestart()
