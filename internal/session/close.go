@@ -78,6 +78,7 @@ func (cl *closer) beginClose(reason string) {
 	}
 	cl.releaseFollowers((*leg).isFollower)
 	cl.abandonHiddenWrites()
+	cl.logLastReads()
 	cl.hangUp()
 }
 

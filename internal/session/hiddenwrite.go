@@ -44,6 +44,10 @@ func DecodeExcerpt(payload []byte) (entries []ExcerptEntry, _ error) {
 	return entries, nil
 }
 
+func appendExcerptEntry(excerpt []byte, direction protocol.Direction, message protocol.Message) []byte {
+	return protocol.AppendMessage(binary.AppendUvarint(append(excerpt, byte(direction)), uint64(protocol.ComputeEncodedSize(message))), message)
+}
+
 // observeExcerpts replaces applyLogEntries for a visit whose log has transcripts. The caller replays those in each new slot.
 func (vk *visitKeeper) observeExcerpts() {
 	status := vk.visit.status
@@ -103,8 +107,7 @@ func (vk *visitKeeper) logHiddenWrite(x *exchange, output protocol.Message) {
 	}
 	var excerpt []byte
 	isComplete := vk.pinCause == "" && vk.scanTranscript(h.loggedOffset, vk.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
-		excerpt = binary.AppendUvarint(append(excerpt, byte(direction)), uint64(protocol.ComputeEncodedSize(message)))
-		excerpt = protocol.AppendMessage(excerpt, message)
+		excerpt = appendExcerptEntry(excerpt, direction, message)
 		return true
 	})
 	if !isComplete {
@@ -114,6 +117,39 @@ func (vk *visitKeeper) logHiddenWrite(x *exchange, output protocol.Message) {
 	h.loggedOffset = vk.options.Transcript.Size()
 	vk.log.version++
 	vk.options.Visit.AppendExcerpt(vk.log.version, excerpt)
+}
+
+// logLastReads runs at the close. A read shows what a replay of the writes alone may not repeat, such as an expiry.
+// Overlapping connections log none, since an entry between those of a writer would prevent its handoff.
+func (cl *closer) logLastReads() {
+	h, status := &cl.visit.hidden, cl.visit.status
+	if !h.isSet && !status.HasHiddenWrites || h.isUnlogged || status.HasUnloggedWrites || status.IsSplit || cl.pinCause != "" ||
+		cl.primary == nil || !cl.HoldsToken() || !cl.hasConfirmedToken() || cl.log.version < status.Version {
+		return
+	}
+	// The excerpt ends with the last reply to a command at which no other reply is unfinished.
+	var excerpt []byte
+	length, hasCommand, unfinished := 0, false, map[uint32]bool{}
+	cl.scanTranscript(h.loggedOffset, cl.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
+		if excerpt = appendExcerptEntry(excerpt, direction, message); uint64(len(excerpt)) > min(excerptSizeLimit, status.RemainingSize) {
+			return false
+		}
+		switch {
+		case direction == protocol.Input:
+			hasCommand = hasCommand || message.Has(protocol.Submit)
+		case !message.Has(protocol.End):
+			unfinished[message.Channel] = true
+		default:
+			if delete(unfinished, message.Channel); hasCommand && len(unfinished) == 0 {
+				length = len(excerpt)
+			}
+		}
+		return true
+	})
+	if length > 0 {
+		cl.log.version++
+		cl.options.Visit.AppendExcerpt(cl.log.version, excerpt[:length])
+	}
 }
 
 // abandonHiddenWrites runs at the close. A write without a reply may still have taken effect.

@@ -6,6 +6,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
@@ -141,4 +142,25 @@ func TestGenericWritesReachASlotWhenTheVisitEscalates(t *testing.T) {
 	expectEqual(t, late.runRedis(`EVAL "return 10 * redis.call('llen', 'late') + redis.call('llen', 'first')" 0`), ":10")
 	expectEqual(t, late.runRedis("RPUSH late b"), ":2")
 	expectEqual(t, v.runRedis("LLEN first"), ":1")
+}
+
+func TestKeyThatAnEarlierConnectionSawExpireStaysAbsent(t *testing.T) {
+	t.Parallel()
+	testenv.RequireProgram(t, "redis-server")
+	attachment, err := lab.LoadAttachment("../../examples/attach/redis.yaml")
+	testenv.RequireNoError(t, err)
+	v := startCluster(t, lab.Options{CheapCounts: map[string]int{"redis": 1}, Attachment: attachment, Rules: []byte(evalRules)}).newVisitor(t, "redis")
+	expectEqual(t, v.runRedis("SET lock value EX 3"), "+OK")
+	time.Sleep(3*time.Second + 100*time.Millisecond) // Polling would make the replay last longer than the key.
+	expectEqual(t, v.runRedis("GET lock"), "$-1")
+	v.waitForCloses()
+	expectContains(t, v.runRedis(countList), "-NOPERM")
+	expectEqual(t, v.runRedis("GET lock"), "$-1")
+
+	t.Log("reads that a replay repeats prevent no handoff")
+	other := v.withSource(1)
+	for _, request := range [][2]string{{"RPUSH list a", ":1"}, {"GET lock", "$-1"}, {"PING", "+PONG"}, {countList, ":1"}} {
+		other.waitForCloses()
+		expectEqual(t, other.runRedis(request[0]), request[1])
+	}
 }
