@@ -3,12 +3,15 @@ package proxy
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/node/proxy/pool"
+	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/smtp"
 	"decoysplice/internal/session"
 )
 
@@ -55,7 +58,9 @@ func (e *effects) ClaimLeg(id session.LegID) {
 
 func (c *connection) isDetachable() bool {
 	_, isResumable := c.adapter.(resumableAdapter)
-	return c.server.splicer != nil && isResumable
+	// SMTP can log in after a splice, and only the proxy can ask the visit for its chosen password.
+	needsVisitLogin := func(account persona.Account) bool { return account.Protocol == smtp.Name && account.AnyPassword }
+	return c.server.splicer != nil && isResumable && (c.binding.Protocol != smtp.Name || !slices.ContainsFunc(c.Persona().Accounts, needsVisitLogin))
 }
 
 func (e *effects) CloseLeg(id session.LegID) {

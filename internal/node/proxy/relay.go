@@ -87,7 +87,7 @@ func (s *server) newTranscript() *transcript.Transcript {
 func buildRelay(c *connection, history *transcript.Transcript) *relay {
 	r := &relay{connection: c, transcript: history, done: make(chan struct{}), legs: map[session.LegID]*leg{}}
 	r.progress.L = &r.mutex
-	r.splice.isEnabled = c.server.splicer != nil
+	r.splice.isEnabled = c.isDetachable()
 	r.closeAttacker = sync.OnceFunc(func() {
 		r.attacker.Close()
 		close(r.done)
