@@ -69,3 +69,26 @@ func TestSMTPAcceptsTheChosenPasswordWithThePacketSplice(t *testing.T) {
 		t.Errorf("the reply code of AUTH is %d, expected 235", code)
 	}
 }
+
+func TestSetupOfRealPostfixIsNotLoggedAsAWrite(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, lab.Options{Real: true, AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"smtp": 1}})
+	runCommand, closeConn := c.newVisitor(t, "smtp").openSMTP()
+	runCommand(smtpTrigger)
+	var details string
+	waitForText := func(expected string) {
+		testenv.WaitUntil(t, "the session shows "+expected, func() bool {
+			if lines := strings.Split(string(c.RunCLI(t, "sessions", "list")), "\n"); len(lines) > 2 {
+				details = string(c.RunCLI(t, "sessions", "show", strings.Fields(lines[1])[0]))
+			}
+			return strings.Contains(details, expected)
+		})
+	}
+	waitForText("handoff committed")
+	time.Sleep(3 * time.Second) // No event shows that the first scan of the slot has found nothing.
+	runCommand("QUIT")
+	testenv.RequireNoError(t, closeConn())
+	if waitForText("221"); strings.Contains(details, "main.cf") {
+		t.Errorf("the session has the slot's own file:\n%s", details)
+	}
+}

@@ -47,6 +47,8 @@ type daemon struct {
 	// bindScript is optional. It runs once the sandbox has its host name and
 	// boot time. After both scripts the server accepts connections.
 	bindScript string
+	// editsConfiguration is set if bindScript writes files that a recording would report.
+	editsConfiguration bool
 	// stopScript is empty if the slot cannot be saved. It stops the server, or else prints
 	// why a restart would be noticed. resumeScript undoes it.
 	stopScript, resumeScript string
@@ -103,7 +105,7 @@ var (
 	// A listener on port 25 would receive the mail that is meant for the sinkhole.
 	postfixDaemon = daemon{
 		debianPackage: "postfix", programPattern: "/usr/lib/postfix/sbin/master", user: "root", port: 10025,
-		startScript: "postfix-start.sh", bindScript: "postfix-bind.sh",
+		startScript: "postfix-start.sh", bindScript: "postfix-bind.sh", editsConfiguration: true,
 	}
 )
 
@@ -201,6 +203,9 @@ func (d *installedDaemon) start(ctx context.Context, box *sandbox.Sandbox) error
 func (d *installedDaemon) bind(ctx context.Context, box *sandbox.Sandbox) error {
 	if d.bindScript == "" {
 		return nil
+	}
+	if d.editsConfiguration {
+		defer box.OmitEarlierFiles()
 	}
 	return box.Run(ctx, d.buildCommand(d.bindScript), nil)
 }

@@ -31,6 +31,14 @@ func (s *Sandbox) StartRecording(destination audit.Destination, causes *audit.Ca
 	})
 }
 
+// OmitEarlierFiles keeps the files that have changed so far out of a later recording. It follows Bind,
+// and returns once the clock of file times has advanced, so that no later change is omitted.
+func (s *Sandbox) OmitEarlierFiles() {
+	for s.bindTime = time.Now(); audit.GetFileClock().Before(s.bindTime); {
+		time.Sleep(time.Millisecond)
+	}
+}
+
 func (s *Sandbox) openUpperLayer() (*os.File, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
 	defer cancel()
