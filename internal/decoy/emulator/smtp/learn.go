@@ -15,7 +15,10 @@ import (
 	"decoysplice/internal/protocol/smtp"
 )
 
-var queueID = regexp.MustCompile(`(queued as )\w+`)
+var (
+	queueID      = regexp.MustCompile(`(queued as )\w+`)
+	shortQueueID = regexp.MustCompile(`queued as ([0-9A-F]{7,16})\b`)
+)
 
 type learner struct {
 	open      func(protocol.Binding) (protocol.Conn, error)
@@ -111,6 +114,15 @@ func (l learner) learnTemplate(ctx context.Context, class string, inputs dialog,
 		probeParameter, placeholderArgument,
 		" "+strconv.Itoa(probeChunkSize)+" ", " "+placeholderArgument+" ",
 	).Replace(strings.TrimSuffix(string(replies[len(replies)-1]), "\r\n"))
-	l.templates[class] = queueID.ReplaceAllString(template, "${1}"+placeholderQueueID)
+	l.templates[class] = replaceQueueID(template)
 	return nil
+}
+
+// replaceQueueID keeps the length of a short id, which depends on the inode numbers of the server's file system.
+func replaceQueueID(reply string) string {
+	replacement := placeholderQueueID
+	if match := shortQueueID.FindStringSubmatch(reply); match != nil && len(match[1]) != defaultQueueIDLength {
+		replacement = fmt.Sprintf("{queue_id:%d}", len(match[1]))
+	}
+	return queueID.ReplaceAllString(reply, "${1}"+replacement)
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -24,7 +25,7 @@ var (
 	junkVerbs      = []string{"HELO", "EHLO", "RSET", "NOOP", "VRFY", "ETRN"}
 	forbiddenVerbs = []string{"CONNECT", "GET", "POST"}
 	headerName     = regexp.MustCompile(`^[!-9;-~]+:`)
-	placeholder    = regexp.MustCompile(`\{[a-z_]+\}`)
+	placeholder    = regexp.MustCompile(`\{[a-z_]+\}|\{queue_id:(?:[7-9]|1[0-6])\}`)
 )
 
 // answer is the classification of one input.
@@ -102,7 +103,11 @@ func (s *session) renderReply(result answer) protocol.Message {
 	template, position := strings.ReplaceAll(s.templates[result.class]+"\n", "\n", "\r\n"), 0
 	for _, match := range placeholder.FindAllStringIndex(template, -1) {
 		reply.Data = append(reply.Data, template[position:match[0]]...)
-		value := template[match[0]:match[1]]
+		value, idLength := template[match[0]:match[1]], defaultQueueIDLength
+		if digits, hasLength := strings.CutPrefix(value, "{queue_id:"); hasLength {
+			idLength, _ = strconv.Atoi(strings.TrimSuffix(digits, "}")) // The pattern admits only numbers.
+			value = placeholderQueueID
+		}
 		switch value {
 		case placeholderHostname:
 			value = s.binding.Hostname
@@ -113,7 +118,7 @@ func (s *session) renderReply(result answer) protocol.Message {
 		case placeholderClient:
 			value = s.binding.Source.Addr().String()
 		case placeholderQueueID:
-			value = s.generateQueueID()
+			value = s.generateQueueID(idLength)
 			reply.Fields = append(reply.Fields, protocol.Field{Offset: len(reply.Data), Length: len(value), Type: "queue_id"})
 		}
 		reply.Data, position = append(reply.Data, value...), match[1]
@@ -122,11 +127,15 @@ func (s *session) renderReply(result answer) protocol.Message {
 	return reply
 }
 
+// defaultQueueIDLength applies unless the placeholder has a length, as in {queue_id:7}.
+const defaultQueueIDLength = 11
+
 // generateQueueID imitates Postfix's short ids: microseconds, then the inode of
 // the queue file, which stays within a small range on one host.
-func (s *session) generateQueueID() string {
-	const microsecondCount, firstInode, inodeRange, queueFileRange = 1_000_000, 0x100000, 0x800000, 64
-	inode := firstInode + uint64(s.binding.BootTime.Unix())%inodeRange + rand.Uint64N(queueFileRange)
+func (s *session) generateQueueID(length int) string {
+	const microsecondCount, microsecondDigitCount, queueFileRange = 1_000_000, 5, 64
+	firstInode := uint64(1) << (4 * (length - microsecondDigitCount - 1))
+	inode := firstInode + uint64(s.binding.BootTime.Unix())%(8*firstInode) + rand.Uint64N(queueFileRange)
 	return fmt.Sprintf("%05X%X", rand.IntN(microsecondCount), inode)
 }
 
