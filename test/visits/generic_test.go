@@ -164,3 +164,24 @@ func TestKeyThatAnEarlierConnectionSawExpireStaysAbsent(t *testing.T) {
 		expectEqual(t, other.runRedis(request[0]), request[1])
 	}
 }
+
+// Overlapping connections log no reads, which is what remains of connectors-4.
+func TestKnownIssueOfAnExpiryThatOnlyAnOverlappingConnectionSaw(t *testing.T) {
+	t.Parallel()
+	testenv.RequireProgram(t, "redis-server")
+	attachment, err := lab.LoadAttachment("../../examples/attach/redis.yaml")
+	testenv.RequireNoError(t, err)
+	v := startCluster(t, lab.Options{CheapCounts: map[string]int{"redis": 1}, Attachment: attachment, Rules: []byte(evalRules)}).newVisitor(t, "redis")
+	v.RunCLI(t, "drain", "redis-full")
+	expectEqual(t, v.runRedis("SET lock value EX 8"), "+OK")
+	time.Sleep(8*time.Second + 100*time.Millisecond)
+	reader := v.dial(1)[0]
+	fmt.Fprint(reader, "PING\r\n")
+	reply, _ := bufio.NewReader(reader).ReadString('\n') // It is empty after a close.
+	expectEqual(t, reply, "+PONG\r\n")
+	expectEqual(t, v.runRedis("GET lock"), "$-1")
+	reader.Close()
+	v.waitForCloses()
+	v.RunCLI(t, "drain", "redis-full", "--undo")
+	expectEqual(t, v.runRedis(`EVAL "return redis.call('exists', 'lock')" 0`), ":1")
+}

@@ -56,7 +56,7 @@ func TestSMTPAcceptsTheChosenPasswordWithThePacketSplice(t *testing.T) {
 	login := "AUTH PLAIN " + base64.StdEncoding.EncodeToString([]byte("\x00info\x00chosen"))
 	testenv.WaitUntil(t, "the proxy has the persona", func() bool {
 		runCommand, closeConn := v.openSMTP()
-		defer closeConn()
+		defer func() { testenv.RequireNoError(t, closeConn()) }()
 		return runCommand(login) == 235
 	})
 	runCommand, _ := v.openSMTP()
