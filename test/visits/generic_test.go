@@ -172,6 +172,7 @@ func TestKnownIssueOfAnExpiryThatOnlyAnOverlappingConnectionSaw(t *testing.T) {
 	attachment, err := lab.LoadAttachment("../../examples/attach/redis.yaml")
 	testenv.RequireNoError(t, err)
 	v := startCluster(t, lab.Options{CheapCounts: map[string]int{"redis": 1}, Attachment: attachment, Rules: []byte(evalRules)}).newVisitor(t, "redis")
+	v.RunCLI(t, "drain", "proxy-2", "--wait")
 	v.RunCLI(t, "drain", "redis-full")
 	expectEqual(t, v.runRedis("SET lock value EX 8"), "+OK")
 	time.Sleep(8*time.Second + 100*time.Millisecond)
@@ -180,6 +181,7 @@ func TestKnownIssueOfAnExpiryThatOnlyAnOverlappingConnectionSaw(t *testing.T) {
 	reply, _ := bufio.NewReader(reader).ReadString('\n') // It is empty after a close.
 	expectEqual(t, reply, "+PONG\r\n")
 	expectEqual(t, v.runRedis("GET lock"), "$-1")
+	v.waitForGauge("proxy-1", "sessions_active", 1)
 	reader.Close()
 	v.waitForCloses()
 	v.RunCLI(t, "drain", "redis-full", "--undo")
