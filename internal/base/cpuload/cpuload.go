@@ -49,11 +49,24 @@ func (m *meter) addSample(times procfs.CPUStat) (percent int) {
 // percent on a starved virtual machine.
 func Watch(ctx context.Context, report func(percent int)) {
 	var load meter
+	watchTimes(ctx, func(times procfs.CPUStat) { report(load.addSample(times)) })
+}
+
+// WatchUsage reports the share of CPU time that is not idle, until ctx ends.
+func WatchUsage(ctx context.Context, report func(percent int)) {
+	var load meter
+	watchTimes(ctx, func(times procfs.CPUStat) {
+		load.addSample(times)
+		report(int(math.Round(100 * load.usedShare)))
+	})
+}
+
+func watchTimes(ctx context.Context, report func(procfs.CPUStat)) {
 	system, err := procfs.NewDefaultFS()
 	for ; err == nil && ctx.Err() == nil; sleep.For(ctx, Interval) {
 		var statistics procfs.Stat
 		statistics, err = system.Stat()
-		report(load.addSample(statistics.CPUTotal))
+		report(statistics.CPUTotal)
 	}
 	if err != nil {
 		slog.Warn("cannot read the CPU load", "error", err)

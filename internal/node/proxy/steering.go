@@ -61,10 +61,8 @@ func (s *server) checkSettings() error {
 // measureCPU follows the whole machine, since the proxy's capture node and cheap
 // decoys may run there too.
 func (s *server) measureCPU(ctx context.Context) {
-	cpuload.Watch(ctx, func(percent int) {
-		s.steering.cpuPercent.Store(int32(percent))
-		s.pressure.ObserveCPULoad(percent)
-	})
+	go cpuload.WatchUsage(ctx, s.pressure.ObserveCPULoad)
+	cpuload.Watch(ctx, func(percent int) { s.steering.cpuPercent.Store(int32(percent)) })
 }
 
 func (s *server) measureLogLatency(ctx context.Context) {

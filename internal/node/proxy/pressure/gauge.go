@@ -23,10 +23,13 @@ const (
 	sampleDecay = 0.75
 	// minimumWeight keeps a few slow samples from raising the level.
 	minimumWeight = 3
+	// standingShare is the share of samples that a queue delays if it never empties. A machine that is paused, or whose
+	// hypervisor withholds CPU time, delays many samples too, but serves others at once for as long as it has capacity.
+	standingShare = 0.9
 )
 
 // gauge derives a level from the median of one kind of latency, so that one slow
-// node or session does not raise it. Only computeLevel is unsafe for concurrent use.
+// node or session does not raise it. Only computeLevel and findLevel are unsafe for concurrent use.
 type gauge struct {
 	// baseLatency is the lowest sample ever.
 	baseLatency atomic.Int64
@@ -54,14 +57,17 @@ func (g *gauge) addDelay(delay, limit time.Duration) {
 	g.counts[min(max(2*delay/limit, 0), time.Duration(Congested))].Add(1)
 }
 
-// computeLevel ends an interval.
+// computeLevel ends an interval, and returns the level of the median.
 func (g *gauge) computeLevel() Level {
-	total := 0.0
 	for level := range g.weights {
 		g.weights[level] = sampleDecay*g.weights[level] + float64(g.counts[level].Swap(0))
-		total += g.weights[level]
 	}
-	threshold := math.Max(total/2, minimumWeight)
+	return g.findLevel(0.5)
+}
+
+// findLevel returns the highest level that over share of the samples reach, as of the last computeLevel.
+func (g *gauge) findLevel(share float64) Level {
+	threshold := math.Max(share*(g.weights[Normal]+g.weights[Elevated]+g.weights[Congested]), minimumWeight)
 	switch {
 	case g.weights[Congested] > threshold:
 		return Congested

@@ -1,6 +1,6 @@
 // Package pressure measures the queues that a proxy's sessions wait in, and admits work by them. As they
-// grow, the proxy first sheds optional replays and then delays new connections, as a listen backlog does.
-// On a saturated machine it delays connections first, so that the admitted ones keep their replays.
+// grow, the proxy sheds optional replays. Once one no longer empties, it delays new connections, as a listen backlog does.
+// On a machine without idle time it delays connections first, so that the admitted ones keep their replays.
 // Established sessions and their handoffs are never shed.
 package pressure
 
@@ -20,7 +20,7 @@ const (
 	interval = 100 * time.Millisecond
 	// waitTimeout is the wait after which a new connection is refused. Many clients leave after 10 s, and a greeting must precede that.
 	waitTimeout = 8 * time.Second
-	// The median queueing delays that count as Congested. The log's includes a sync, which some disks take long for.
+	// The queueing delays that count as Congested. The log's includes a sync, which some disks take long for.
 	openDelayLimit, logDelayLimit = 20 * time.Millisecond, 80 * time.Millisecond
 	// burstIntervalCount exceeds the congestion that a burst of triggers or a failover causes for a second.
 	burstIntervalCount = 16
@@ -91,7 +91,7 @@ func (c *Controller) ObserveOpen(decoyName string, latency time.Duration) {
 	c.saturation.addOpen(decoyName, latency)
 }
 
-// ObserveCPULoad takes a result of cpuload.Watch.
+// ObserveCPULoad takes a result of cpuload.WatchUsage.
 func (c *Controller) ObserveCPULoad(percent int) { c.saturation.cpuPercent.Store(int32(percent)) }
 
 // ObserveLogWait takes the time for which a reply has waited for the capture log.
@@ -149,7 +149,8 @@ func (c *Controller) finishInterval(usedCores float64) {
 		level = Normal
 	}
 	c.level.Store(int32(level))
-	c.adjustGainLocked(max(level, stallLevel, c.saturation.finishInterval(c.usedCores)))
+	standingLevel := min(level, max(c.opens.findLevel(standingShare), c.logWaits.findLevel(standingShare)))
+	c.adjustGainLocked(max(standingLevel, stallLevel, c.saturation.finishInterval(c.usedCores)))
 	c.allowance = min(rampFactor*c.allowance, max(2*float64(c.admittedCount), c.quietAllowance))
 	if c.gain > 0 {
 		c.allowance = c.gain * max(c.departureRate, minimumDepartureRate)

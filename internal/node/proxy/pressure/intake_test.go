@@ -191,3 +191,23 @@ func TestTwiceTheCapacityIsServedAtNearlyAllOfIt(t *testing.T) {
 		}
 	})
 }
+
+// The model is a queue with a utilization of 55% whose server stops for 30 ms of every 100.
+func TestPausesOfAMachineWithIdleTimeDelayNoConnection(t *testing.T) {
+	const period, pause, utilization = 100 * time.Millisecond, 30 * time.Millisecond, 0.55
+	synctest.Test(t, func(t *testing.T) {
+		var c Controller
+		c.Start(t.Context(), 32, newCPUClock(3))
+		c.ObserveCPULoad(100 * utilization)
+		c.ObserveOpen("decoy", time.Millisecond)
+		for startTime := time.Now(); time.Since(startTime) < time.Minute; time.Sleep(time.Millisecond) {
+			arrivalTime := time.Now()
+			if err := c.WaitForTurn(t.Context(), netip.IPv6Loopback()); err != nil || time.Since(arrivalTime) > 0 {
+				t.Fatalf("after %s, a connection waited %s with the error %v", arrivalTime.Sub(startTime), time.Since(arrivalTime), err)
+			}
+			// An open passes several queues, so it waits for twice the backlog of one.
+			backlog := max(pause-time.Duration((1-utilization)*float64(time.Since(startTime)%period)), 0)
+			c.ObserveOpen("decoy", time.Millisecond+2*backlog)
+		}
+	})
+}

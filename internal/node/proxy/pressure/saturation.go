@@ -10,9 +10,9 @@ const (
 	// saturatedDelayLimit replaces openDelayLimit for admission. A handoff passes
 	// about six queues, so longer ones let few complete within 20 ms.
 	saturatedDelayLimit = 5 * time.Millisecond
-	// It applies while the proxy uses saturatedCores, and its machine has a CPU load of saturatedPercent.
+	// It applies while the proxy uses saturatedCores, and saturatedPercent of its machine's CPU time is not idle.
 	// Short queues elsewhere have causes that fewer connections would not remove.
-	saturatedCores, saturatedPercent = 1, 50
+	saturatedCores, saturatedPercent = 1, 85
 )
 
 // saturationGauge detects the short queues of a busy machine. It has a base latency
