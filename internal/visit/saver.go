@@ -91,7 +91,7 @@ func (s *saver) saveChanges(rotatesLog bool) (isSaved bool) {
 		err = s.replaceDatabase()
 	}
 	if size, logErr := d.store.log.getStatus(); err == nil {
-		err = s.writeChanges(rotatesLog || logErr != nil || size >= logRotationSize)
+		err = s.writeChanges(rotatesLog || needsNewFiles && logErr != nil || size >= logRotationSize)
 	}
 	d.updateCapacity()
 	d.mutex.Lock()
