@@ -224,8 +224,10 @@ func (d *delimiter) processInputs(inputs []protocol.Message) []protocol.Message 
 				d.terminals[input.Channel] = &queuingTerminal{terminal: terminal{channel: input.Channel, size: setup.Terminal.Size}}
 			}
 		case KindResize:
-			if terminal := d.terminals[input.Channel]; terminal != nil {
-				_ = json.Unmarshal(input.Data, &terminal.size) // a malformed request has no effect
+			var size Size
+			if terminal := d.terminals[input.Channel]; terminal != nil && json.Unmarshal(input.Data, &size) == nil {
+				terminal.trackResize(size)
+				d.keyTime = time.Now()
 			}
 		case KindExec, KindSubsystem:
 			delete(d.terminals, input.Channel)

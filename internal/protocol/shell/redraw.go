@@ -28,6 +28,8 @@ type redrawState struct {
 	pendingSize int
 	// hasControlKey is set by an input whose echo has an unknown size, until the output has paused.
 	hasControlKey bool
+	// isResized is set from a new size until the next key.
+	isResized bool
 	// isUnpaced is set by a paste, which is drawn at its end, and once an echo has failed to arrive.
 	isUnpaced bool
 }
@@ -48,18 +50,27 @@ func (t *terminal) trackRedraw(keys []byte) {
 	default:
 		r.pendingSize += len(keys)
 	}
-	t.redraw.keyCount += len(keys)
+	t.redraw.keyCount, t.redraw.isResized = t.redraw.keyCount+len(keys), false
 }
 
-// mayJoinBatch reports whether input is text that could change the echo of the keys before it.
-func (d *delimiter) mayJoinBatch(input protocol.Message) bool {
-	if input.Kind != KindData || len(input.Data) == 0 || IsControlKey(rune(input.Data[0])) {
-		return false
+// trackResize expects the redraw with which a prompt answers another size.
+func (t *terminal) trackResize(size Size) {
+	if size != t.size && t.isAtPrompt() {
+		t.redraw.pendingSize, t.redraw.hasControlKey, t.redraw.isResized = t.redraw.pendingSize+1, true, true
 	}
+	t.size = size
+}
+
+// mayJoinBatch reports whether input could change the echo of the inputs before it.
+func (d *delimiter) mayJoinBatch(input protocol.Message) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	t := d.terminals[input.Channel]
-	return t != nil && t.isAtPrompt() && t.usesReadline() && !t.redraw.isUnpaced && t.reachesEdge(input.Data)
+	if t == nil || !t.isAtPrompt() || !t.usesReadline() || t.redraw.isUnpaced {
+		return false
+	}
+	isText := input.Kind == KindData && len(input.Data) > 0 && !IsControlKey(rune(input.Data[0]))
+	return input.Kind == KindResize || t.redraw.isResized || isText && t.reachesEdge(input.Data)
 }
 
 // writeBeforeKeys writes inputs, and returns once readline would draw next, a replayed input, by itself.

@@ -48,14 +48,14 @@ func (d *delimiter) Write(inputs ...protocol.Message) error {
 			}
 			start = index
 		}
-		if !input.Has(protocol.Interactive) {
-			continue
-		}
-		if _, isReplayed := protocol.GetOriginalTime(input); isReplayed && !input.Has(protocol.Submit) {
+		if _, isReplayed := protocol.GetOriginalTime(input); isReplayed && (input.Has(protocol.Interactive) || input.Kind == KindResize) {
 			if err := d.writeBeforeKeys(inputs[start:index], input); err != nil {
 				return err
 			}
 			start = index
+		}
+		if !input.Has(protocol.Interactive) {
+			continue
 		}
 		if !d.needsPacing(input) {
 			d.keyTime = time.Now()

@@ -24,6 +24,10 @@ type keyRecorder struct {
 
 func (r *keyRecorder) Write(inputs ...protocol.Message) error {
 	for _, input := range inputs {
+		if input.Kind == KindResize {
+			r.writes = append(r.writes, fmt.Sprintf("%d:resize", time.Since(r.startTime).Milliseconds()))
+			time.AfterFunc(echoDelay, func() { r.printText("\r") })
+		}
 		if input.Kind == KindData {
 			r.writes = append(r.writes, fmt.Sprintf("%d:%s", time.Since(r.startTime).Milliseconds(), input.Data))
 		}
