@@ -34,8 +34,14 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 
 | Bug | Title | Also |
 |---|---|---|
+| [accepted-loss-mark](bugs/accepted-loss-mark.md) | replacing the capture machines removes the mark of an accepted loss |  |
 | [access-1](bugs/access-1.md) | erased controllers accept a revoked operator until a node polls |  |
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
+| [cell-drain](bugs/cell-drain.md) | a cell that is cut off keeps confirming writes after its drain |  |
+| [connectors-9](bugs/connectors-9.md) | a local `psql` rejects the password of the latest login if that was on an emulator |  |
+| [core-3](bugs/core-3.md) | an `escalate: true` giveaway is sent if it spans two reads |  |
+| [core-4](bugs/core-4.md) | a stale conntrack entry resets a later connection with the same ports |  |
+| [core-7](bugs/core-7.md) | a cell whose capture nodes are silent keeps its shards for over 3 s |  |
 | [failover-times-2](bugs/failover-times-2.md) | the loss of a slot changes file times |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
@@ -50,8 +56,8 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [overload-1](bugs/overload-1.md) | an admitted upload hangs on an overloaded machine |  |
 | [quota-1](bugs/quota-1.md) | concurrent uploads pass their source's bound |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
+| [second-cluster](bugs/second-cluster.md) | an erased first controller with its original file founds a second cluster, which misses revocations and drains |  |
 | [services-1](bugs/services-1.md) | the start of a database shows in `ps` |  |
-| [single-agent-1](bugs/single-agent-1.md) | an erased single agent passes for a new deployment |  |
 | [slot-start-1](bugs/slot-start-1.md) | handoffs time out while the kernel's network lock is contended |  |
 | [spec-19](bugs/spec-19.md) | the overlay cannot rename a directory of the image |  |
 | [paused-handshake](bugs/paused-handshake.md) | a connection without a login waits for its paused proxy |  |
@@ -78,6 +84,16 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [access-2](bugs/access-2.md) | a revocation leaves a proxy's link to its local agent open |  |
 | [access-3](bugs/access-3.md) | proxies with different identity secrets go undetected |  |
 | [added-protocol](bugs/added-protocol.md) | an agent rejects the host of a newly added generic protocol |  |
+| [admin-1](bugs/admin-1.md) | a `config apply` that only added something gave visits an empty database |  |
+| [admin-2](bugs/admin-2.md) | `config apply` removed both copies of visits' files |  |
+| [admin-3](bugs/admin-3.md) | a port that was added to an address locked root out of its slots |  |
+| [admin-4](bugs/admin-4.md) | a changed role broke the writes that visits had made on emulators |  |
+| [admin-6](bugs/admin-6.md) | the archive of a removed capture node went to another cell |  |
+| [admin-7](bugs/admin-7.md) | added decoys took sessions before their hosts ran them |  |
+| [admin-8](bugs/admin-8.md) | the deployment file silently misread three values |  |
+| [admin-9](bugs/admin-9.md) | one machine was a majority of a visit's owners |  |
+| [admin-10](bugs/admin-10.md) | `drain CELL --wait` returned while the cell's agents served sessions and owned visits |  |
+| [admin-11](bugs/admin-11.md) | an owner without a store voted from memory |  |
 | [analysis-1](bugs/analysis-1.md) | a webhook's outage stopped every other export |  |
 | [analysis-2](bugs/analysis-2.md) | a former owner's void records were exported and indexed (also takeover-13) | takeover-13 |
 | [analysis-4](bugs/analysis-4.md) | a resumed SFTP upload was saved out of order |  |
@@ -143,6 +159,9 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [cell-erased](bugs/cell-erased.md) | the loss of all disks of a cell can go unreported |  |
 | [cell-move-files](bugs/cell-move-files.md) | a visit's files stay with its former owners |  |
 | [cell-stale-proxy](bugs/cell-stale-proxy.md) | a restarted proxy asks the owners of before a change |  |
+| [changes-1](bugs/changes-1.md) | `config apply` destroyed slots that had the only copy of a visit's writes |  |
+| [changes-2](bugs/changes-2.md) | removing a protocol from a full machine closed the visits in its slots |  |
+| [changes-3](bugs/changes-3.md) | the connections of a removed proxy hung |  |
 | [channels-1](bugs/channels-1.md) | a risky multi-line command on stdin delivers its giveaway |  |
 | [channels-2](bugs/channels-2.md) | PostgreSQL's Flush stalls a vote, and the rows then escape it |  |
 | [channels-3](bugs/channels-3.md) | after a finished background job, all voters diverge |  |
@@ -174,6 +193,25 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [clientside-7](bugs/clientside-7.md) | six rare inputs got an inexact reply and prevented the handoff |  |
 | [close-reason](bugs/close-reason.md) | a close reported lost writes that still existed |  |
 | [closes-1](bugs/closes-1.md) | after a stop without the capture log, the backup resumed closed sessions |  |
+| [commits-1](bugs/commits-1.md) | stopping a proxy closed sessions that a kill would have kept |  |
+| [commits-2](bugs/commits-2.md) | a takeover closed a session in the middle of a large reply |  |
+| [commits-3](bugs/commits-3.md) | attempts at a packet splice left SMTP sessions with TLS without a checkpoint |  |
+| [commits-4](bugs/commits-4.md) | a session that changed proxy forgot its rules |  |
+| [commits-5](bugs/commits-5.md) | a session that was taken over while idle got no archive |  |
+| [commits-6](bugs/commits-6.md) | a moved session with a closed window stalled when its client read again |  |
+| [commits-7](bugs/commits-7.md) | a stop or kill truncated a session's last reply |  |
+| [commits-8](bugs/commits-8.md) | a silent Modbus connection waited for its paused former proxy |  |
+| [commits-lead](bugs/commits-lead.md) | a takeover wrote stale bytes into an SFTP upload |  |
+| [connectors-1](bugs/connectors-1.md) | a failover repeats a session's writes on the third-party server that already has them |  |
+| [connectors-2](bugs/connectors-2.md) | a rolling restart of the agents forgets the password that `any_password` has accepted |  |
+| [connectors-3](bugs/connectors-3.md) | after a packet splice, SMTP rejects the password that `any_password` has accepted |  |
+| [connectors-4](bugs/connectors-4.md) | a handoff ignores what earlier connections read, so a key that was seen to expire returns |  |
+| [connectors-5](bugs/connectors-5.md) | a handoff loses a generic request that its framing has not ended |  |
+| [connectors-6](bugs/connectors-6.md) | the connections of a relayed raw visit reach different servers |  |
+| [connectors-7](bugs/connectors-7.md) | with `--real`, each SMTP handoff logs the slot's own `main.cf` as the session's file |  |
+| [connectors-8](bugs/connectors-8.md) | with `--real`, queue ids lose four digits at the handoff |  |
+| [connectors-10](bugs/connectors-10.md) | two voters of a session write on one third-party server |  |
+| [connectors-11](bugs/connectors-11.md) | further voters replay a session's writes on third-party servers that already have them |  |
 | [console-1](bugs/console-1.md) | the overview understated handoff stalls |  |
 | [console-10](bugs/console-10.md) | live pages go stale without saying so |  |
 | [console-11](bugs/console-11.md) | an abort group's example opens an earlier abort |  |
@@ -186,6 +224,11 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [console-7](bugs/console-7.md) | a trigger's programs include those of the replayed login |  |
 | [console-8](bugs/console-8.md) | `scp -O a.txt HOST:/tmp/b.txt` is shown as `/tmp/b.txt/a.txt` |  |
 | [console-9](bugs/console-9.md) | "Uploaded files" lists files that programs wrote |  |
+| [core-1](bugs/core-1.md) | a cell that loses its decoys of one protocol fails that protocol for all its shards |  |
+| [core-2](bugs/core-2.md) | a spliced client never gets a pending reply after its switch is lost |  |
+| [core-5](bugs/core-5.md) | a reply is dropped or silently truncated 10 s after the client's half-close |  |
+| [core-6](bugs/core-6.md) | busy spliced sessions are evicted as idle |  |
+| [core-8](bugs/core-8.md) | `visit_owner_recovering` stays 1 on every agent of a cell |  |
 | [credits-1](bugs/credits-1.md) | a channel that waited for its reader deadlocks every later replay |  |
 | [credits-2](bugs/credits-2.md) | a replay does not block a program that the primary blocked |  |
 | [credits-3](bugs/credits-3.md) | an aborted output or download prevents every later handoff (also credits-5) |  |
@@ -193,8 +236,51 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [credits-5](bugs/credits-5.md) | a write whose long output is cut off loses the visit |  |
 | [credits-6](bugs/credits-6.md) | a key that forces `internal-sftp` with arguments gets no SFTP |  |
 | [credits-7](bugs/credits-7.md) | psycopg's pipeline hangs over TLS |  |
+| [disk-health](bugs/disk-health.md) | `health` missed failed disks, and a failed cache of the settings stayed old |  |
 | [drain-download-1](bugs/drain-download-1.md) | a stalled download ended after a drain had moved it |  |
+| [fleet-1](bugs/fleet-1.md) | some terminal types prevent every handoff |  |
+| [fleet-2](bugs/fleet-2.md) | removing log files in a shell took PostgreSQL down |  |
+| [fleet-3](bugs/fleet-3.md) | an attempt at the sinkhole's connection limit has no event |  |
+| [fleet-4](bugs/fleet-4.md) | the egress of a forward that escalates is hidden as a replay's |  |
+| [fleet-5](bugs/fleet-5.md) | a long line that arrives in pieces prevents the handoff |  |
+| [former-retention](bugs/former-retention.md) | a capture node with unusable credentials applies a removed retention |  |
+| [large-slot](bugs/large-slot.md) | an evicted slot was destroyed although its host had space for it |  |
+| [late-archive](bugs/late-archive.md) | a departed visit had no archive after 11 s |  |
+| [limits-2](bugs/limits-2.md) | a database's slot with a nearly full disk got an archive that no host could restore |  |
+| [limits-3](bugs/limits-3.md) | four slow snapshots stopped all archives of their host |  |
+| [limits-4](bugs/limits-4.md) | load removed every standby |  |
+| [limits-6](bugs/limits-6.md) | a snapshot crashed a PostgreSQL with a full disk, and logins were told that their password was wrong |  |
+| [limits-8](bugs/limits-8.md) | archives took the space that owners reserve for small visits |  |
+| [login-1](bugs/login-1.md) | `passwd` and `su` rejected the persona's passwords |  |
 | [login-loss](bugs/login-loss.md) | a session is reset just after its login was confirmed |  |
+| [outside-2](bugs/outside-2.md) | a traced program ran during a snapshot, and the archive lacked confirmed files |  |
+| [outside-3](bugs/outside-3.md) | after five quick failures, systemd never started the agent again |  |
+| [outside-4](bugs/outside-4.md) | the indexer's CPU and I/O weights applied only against other indexers |  |
+| [outside-5](bugs/outside-5.md) | a slot's sinkhole misses two ways to send a DNS query |  |
+| [outside-6](bugs/outside-6.md) | the sinkhole loses the URL of some requests |  |
+| [owner-disks](bugs/owner-disks.md) | a visit started over when most of its owners lost their disks |  |
+| [recording-limits](bugs/recording-limits.md) | files past 128 in a second vanish without a count |  |
+| [removed-slot](bugs/removed-slot.md) | an outdated owner blocked every login of a visit |  |
+| [repeat-1](bugs/repeat-1.md) | a takeover could hide acknowledged bytes |  |
+| [report-on-stop](bugs/report-on-stop.md) | an orderly stop loses the last reports of files |  |
+| [rs-2](bugs/rs-2.md) | naming `su` logged a write of `/etc/shadow`, and changed its time |  |
+| [rs-4](bugs/rs-4.md) | a client whose segments were fragmented could not log in |  |
+| [rs-5](bugs/rs-5.md) | a window change beside typed keys prevents the handoff |  |
+| [rs-6](bugs/rs-6.md) | the first logins of a new deployment waited for up to 4 s |  |
+| [rv-1](bugs/rv-1.md) | a pause of a host replaced a working database by an archive in which it stayed down |  |
+| [rv-2](bugs/rv-2.md) | a snapshot prolonged `pg_sleep` |  |
+| [rv-3](bugs/rv-3.md) | beside an idle connection, a login waited 30 s for a lost host |  |
+| [saved-servers-1](bugs/saved-servers-1.md) | a removed program emptied tables at a restore, and a hanging server prevented the restore |  |
+| [saved-servers-2](bugs/saved-servers-2.md) | the timeout of a snapshot, or of its connection to a database, destroyed the slot |  |
+| [single-agent-1](bugs/single-agent-1.md) | an erased single agent passes for a new deployment |  |
+| [store-1](bugs/store-1.md) | a visit that had damaged its database never got an archive |  |
+| [store-3](bugs/store-3.md) | a damaged suspended slot hid its visit's current archive |  |
+| [store-5](bugs/store-5.md) | archives ignored the bounds of storage |  |
+| [store-6](bugs/store-6.md) | writes through an SSH tunnel were rolled back |  |
+| [store-7](bugs/store-7.md) | writes that resembled reads were rolled back |  |
+| [store-8](bugs/store-8.md) | an idle reader prevented its visit's archive |  |
+| [store-9](bugs/store-9.md) | an idle session that wrongly counted as replayable had no archive |  |
+| [store-10](bugs/store-10.md) | a full host that crashed during a database login never served again |  |
 | [successor-death](bugs/successor-death.md) | a session whose successor died at once has no end |  |
 | [reservation-1](bugs/reservation-1.md) | a login waits 10 s for a connection of a killed proxy |  |
 | [drivers-1](bugs/drivers-1.md) | an upload on stdin is named after the command's first redirection |  |
@@ -557,8 +643,18 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [tools-12](bugs/tools-12.md) | `--protocol` never matched a name with a capital letter |  |
 | [tools-13](bugs/tools-13.md) | `export files ID` listed an upload twice |  |
 | [tools-14](bugs/tools-14.md) | a new webhook replayed the log after an outage |  |
+| [trace-1](bugs/trace-1.md) | a proxy's crash during a login blocked the archive for 30 s |  |
+| [trace-2](bugs/trace-2.md) | an idle session that had changed proxy got no archive |  |
+| [trace-3](bugs/trace-3.md) | an idle uploader was lost with one machine |  |
+| [trace-4](bugs/trace-4.md) | an idle session that had read a volatile file was lost with its host |  |
+| [trace-5](bugs/trace-5.md) | an idle archive could be a minute late |  |
+| [trace-6](bugs/trace-6.md) | owners confirmed writes that they could not store |  |
+| [trace-8](bugs/trace-8.md) | a client that left during a command had no archive for 11 s |  |
+| [trace-9](bugs/trace-9.md) | a proxy that failed during a snapshot blocked the archive for 12 s |  |
+| [trace-11](bugs/trace-11.md) | a 2 s pause of an agent closed an idle connection |  |
 | [transfers-1](bugs/transfers-1.md) | pipelined SFTP writes before an EOF or a FIN apply only partly |  |
 | [transfers-2](bugs/transfers-2.md) | `rmdir .` in SFTP succeeds, and the visit is lost |  |
+| [triage-1](bugs/triage-1.md) | a script is not recorded if it is overwritten within a second |  |
 | [unbounded-work](bugs/unbounded-work.md) | rekeys and a deep `cp -r` were not charged to their client |  |
 | [unconfirmed-clock](bugs/unconfirmed-clock.md) | a capture node without cached settings deleted its retention clock |  |
 | [unknown-line](bugs/unknown-line.md) | after keys for a running command, a slot can run another line |  |
@@ -567,6 +663,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [upgrade-1](bugs/upgrade-1.md) | a full host ignored a raised `return_ttl` for existing visits |  |
 | [upgrade-2](bugs/upgrade-2.md) | STIX identifiers changed with `--since` |  |
 | [upgrade-3](bugs/upgrade-3.md) | `drain AGENT --wait` ignored the visits of a restarting host |  |
+| [upgrade-4](bugs/upgrade-4.md) | an upgrade that gave the persona variety locked visits out |  |
 | [verdicts-1](bugs/verdicts-1.md) | a refusal hides a file that an earlier command wrote |  |
 | [views-2](bugs/views-2.md) | a report of a handoff's loser hides a write just after the handoff |  |
 | [visits-1](bugs/visits-1.md) | writes after a refused input are dropped | clients-17, history-3 |
@@ -588,6 +685,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [visits-restart](bugs/visits-restart.md) | a login is refused although its slot returns within 2 s |  |
 | [visits-retain](bugs/visits-retain.md) | a published slot is destroyed because its retention was lost |  |
 | [visits-reunion](bugs/visits-reunion.md) | a reader is closed long after a shortage of slots |  |
+| [wave-1](bugs/wave-1.md) | admission turns a scan wave away from a half-idle machine |  |
 | [webhook-retraction](bugs/webhook-retraction.md) | a webhook kept a void escalation |  |
 | [webhook-upgrade](bugs/webhook-upgrade.md) | a retraction named an ID that was never sent |  |
 | [write-during-scan](bugs/write-during-scan.md) | a file that was written during a scan kept its replay's time |  |

@@ -35,12 +35,19 @@ Some fixes leave a narrower case, without a test:
 - While no slot is free, Ctrl-C in a [pipeline whose first stage is redirected](bugs/drivers-5.md) can give another `$?` than in a slot, and prevent the session's later handoff.
 - An upload on stdin or by scp has a [guessed name](bugs/fins-1.md) until a decoy reports a file with its content.
 - A follower keeps an [outdated upload](bugs/outages-4.md) that a build before 8d213c5 returned.
-- On a starved machine, as at the onset of a flood, a proxy can lack a standby for all its sessions, for seconds. They are reset if it is killed then.
-- Once, a departed visit had [no archive after 11 s](final-promise-check.md#finds), and was lost with its host's machine. The cause is unknown.
-- A login that restores an archive, after its host was silent for a second, [closes](final-promise-check.md#finds) the visit's idle connection.
+- A session has no standby from its adoption, or its standby's loss, until its copy is complete. For an upload in an overload that took [6 to 12 s](standby-channel.md).
+- If the votes on a transfer are split and the standby then dies, that session stalls for the ballot's 10 minutes. Only one of 700 simulated schedules has shown it.
+- A login after 5 s of a host's silence restores the archive, and [closes](bugs/trace-11.md) the visit's idle connections that cannot fail over.
+- A visit that holds a write lease in `/dev/shm` or `/run` has [no archive for 45 s](bugs/limits-3.md). A program that fills the last 64 MiB during a snapshot's checkpoint can [end PostgreSQL](bugs/limits-6.md).
+- A persona's recorded files are [not part of a visit's identity](visit-identity.md), so `persona learn --update` can change them under a live visit.
+- Root's hash in `/etc/shadow` [changes](bugs/login-1.md) once another user has run `su`.
+- An idle proxy that was not drained can get a connection [while it is being removed](bugs/changes-3.md), which then hangs.
+- A proxy that is lost just after it has opened a session's first voter can have [a write replayed again](bugs/connectors-11.md) on that third-party server. A generic Telnet server's [single-key write](bugs/connectors-5.md) is not pinned if its connection is then reset.
+- With real servers, Postfix's daemons and a file of `systemctl` are [logged as the session's](bugs/connectors-7.md).
+- A spliced client gets [no keepalive probe](bugs/core-6.md), and is reset if it needs [over a minute](bugs/core-5.md) for the last buffer.
 - After a Modbus voter wins, the former primary is [dropped as diverged](final-promise-check.md#finds).
 - A restored PostgreSQL server has new background PIDs.
-- A visit gets [no archive](bugs/services-4.md) while it has a `MEMORY` table and no `mariadb` client, and no login once it has locked its database's administrators out of both the socket and the network.
+- A visit gets [no login](bugs/services-4.md) once it has locked its database's administrators out of both the socket and the network.
 - PostgreSQL asks a local client for [no password](bugs/services-2.md) at the address of `eth0`.
 - A script can outrun a full machine that is [still replaying earlier input](bugs/batches-1.md) or takes over 500 ms a line, and get a fork error.
 - A proxy that starts soon after an agent's removal, while another agent is down, makes logins wait for up to `return_ttl`.

@@ -67,9 +67,9 @@ A proxy measures how long the opens of cheap decoys and the syncs of the log que
 | Median delay of opens, or of syncs | The proxy |
 |---|---|
 | 10 ms, or 40 ms | Reserves no follower, opens no spare voter, opens competitors later, and starts a replay only at a debt of 200 ms, or 30 ms if a trigger may come next |
-| 20 ms, or 80 ms, for 1.6 s | Also admits connections only as others end. The newest goes first, sources take turns, and one that has waited 8 s is refused. `health` and the metric `overloaded` report that |
+| 20 ms, or 80 ms, in [nine of ten samples](bugs/wave-1.md) for 1.6 s; or a median of 250 ms | Also admits connections only as others end. The newest goes first, sources take turns, and one that has waited 8 s is refused. `health` and the metric `overloaded` report that |
 
-A proxy that uses a whole core, on a machine with a CPU load of 50%, already limits admission at a delay of 5 ms, and keeps its followers. One that uses under a quarter of a core sheds nothing below 250 ms. Pacing follows slow full machines, and discards those latencies 5 s after the last slow replay.
+A proxy that uses a whole core, on a machine with under 15% of idle time, already limits admission at a delay of 5 ms, and keeps its followers. One that uses under a quarter of a core sheds nothing below 250 ms. Pacing follows slow full machines, and discards those latencies 5 s after the last slow replay.
 
 A session has one goroutine, which reads from the attacker; shared workers write the replies. A saturated proxy finishes
 exchanges before it starts more. Proxies, agents and cheap hosts adapt `GOMAXPROCS` to their load, unless it is set.

@@ -32,7 +32,7 @@ func TestReplayWaitsForEachRedrawThatAnInputCouldChange(t *testing.T) {
 					for _, err := conn.Read(); err == nil; _, err = conn.Read() {
 					}
 				}()
-				testenv.RequireNoError(t, conn.Write(protocol.Message{Kind: KindSetup, Data: []byte(`{"terminal":{"columns":15}}`)}))
+				testenv.RequireNoError(t, conn.Write(protocol.Message{Kind: KindSetup, Data: []byte(`{"terminal":{"size":{"columns":15}}}`)}))
 				recorder.printPrompt()
 				synctest.Wait()
 				for keys := range strings.SplitSeq(test.inputs, "|") {

@@ -1,0 +1,32 @@
+# Independent checks around the fixes of storage
+
+Testers (models) that wrote none of the code used stock clients on labs of one busy 32-core AMD EPYC VM. Each find has a file in [the list of bugs](bugs.md).
+
+| Build | Part | Finds | Recorded and checked |
+|---|---|---|---|
+| 5e986ed4 | The core: cells, splices, IPv6, votes, full disks, erased arbiters | core-1 to 8 | 91,100 operations and 140 faults, with no lost value, wrong reply or early ACK. No full host was destroyed |
+| 5e986ed4 | Generic protocols, raw ports, external machines, `any_password` | connectors-1 to 11 | 1,191 Modbus and S7comm visits under 11 faults, with no wrong read |
+| 5e986ed4 to 722bdcf1 | The operator's tools and an upgrade | former-retention, second-cluster, accepted-loss-mark, and a regression of journal-41's fix | An upgrade of all nodes under load kept 3,961 confirmed writes |
+| 5cc96062 | The fixes of owners, identity and archives | rv-1 to 4; three were regressions | 10,545 confirmed writes and 42 faults, with no rollback or wrong read. **59 busy visits were lost** (journal-1), and one departed (rv-4). Six were refused after all owners and their host were erased |
+| b15a905c, dc40b8f2 | The fixes of standbys, recording, terminals and passwords | rs-1 to 6; three were regressions | 29 sessions a run survived 18 stops, kills, pauses and drains |
+
+The checker's verdict was FAIL in every recorded run, at least for the Modbus divergence of a former primary, which is open. Some of those divergences were not read.
+
+## Leads
+
+None has been repeated.
+
+- `health AGENT` passes on an upgraded agent whose link version no proxy has.
+- `config apply` removes a switch that is routed to. Its sessions hang for 30 s, and `health` passes.
+- `drain AGENT --wait` had not returned after 100 s with a `return_ttl` of 25 s, probably because visits kept returning.
+- By reading, an agent that rejects its cached settings at the start gets the previous `return_ttl` and hosts, as in [former-retention](bugs/former-retention.md). A capture node on a backup applies its cached retention while no controller answers.
+- By reading, a restored socket's TCP timestamp depends on the difference between two proxies' clocks.
+- By reading, a follower's output window may stay closed after a failed transfer, since `KeepOutputFrom` is not called when `isCommitted` clears.
+- By reading, a Cowrie export can pass its restart check from the page cache after a failed sync, and an external server that restarts empty is served without a refusal.
+- By reading, a login's request that a guest answers a second late still ends that guest (`controlConn.call`).
+- With two switches, reused ports and faults of proxies, some new connections hung for over 6 s.
+- A pause of an agent for 2.5 s closes the sessions that are pinned to its third-party decoys.
+- A raw client that half-closed without sending lost later output, once.
+- Snapshots beside idle sessions raise a database's `Connections`, `Com_flush` and `checkpoints_req`. That of a slot of 200 MB froze a program for 1.3 s.
+- The commit simulation's `HasUnsentOutput` is always false, so it omits the wait for a last reply.
+- Not tried: hung disks, expired certificates, a real S3 server, an upgrade of installed units, downgrades, and stock S7 clients.
