@@ -71,7 +71,7 @@ The first version had three mechanisms: the agent's job for a slot without a lea
 | When a session marks | At an output. A key that is typed at a dead host must not end the visit | At its first input, which hid one round trip of a returning connection. |
 | A session that could fail over | It is archived too. `State.SoleWriter` keeps the log for it, and logins wait for its failover as they do for a dirty visit's | Leaving it to the replay, which may diverge, lack its transcript or find no slot. Restoring at once for a login, which would close a connection that survives otherwise |
 | After a session's end | Another snapshot, even of a clean visit. A shell writes its history then, and an archive with a running shell would show a reboot | |
-| Retries | Only a reported failure lengthens the delay, to a minute at most. A transfer holds jobs back only while its proxy's connection works | Doubling after each unanswered job: a dead proxy then delayed the next one |
+| Retries | Only a reported failure lengthens the delay, to a minute at most. Owners without any space [cause no snapshot and no report](bugs/rv-4.md). A transfer holds jobs back only while its proxy's connection works | Doubling after each unanswered job: a dead proxy then delayed the next one |
 | The time for which a connected slot is frozen | The host's budget: 10 s at once, then a twentieth | A pause of 20 times each save's duration, which made the second archive of 120 MB a minute late |
 
 A spliced session's outputs bypass the relay, so the agent holds its first one, and each flagged one, until the relay has admitted it over the link. That costs the first spliced reply a round trip. A busy session is [not saved yet](slot-replication.md).

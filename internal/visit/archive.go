@@ -1,6 +1,7 @@
 package visit
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -153,6 +154,18 @@ func (m *Member) SaveArchive(ctx context.Context, basis State, content io.Reader
 		return fmt.Errorf("%w: the slot has changed since the archive was taken", ErrConflict)
 	}
 	return nil
+}
+
+// ProbeArchiveSpace follows BeginArchive, and fails if the owners would refuse even an archive of one byte. It does no
+// I/O while they report space. That report is for deltas, and so excludes what a new archive would free.
+func (m *Member) ProbeArchiveSpace(ctx context.Context) error {
+	if m.GetStatus().RemainingBytes > 0 {
+		return nil
+	}
+	probe, err := m.writeArchive(ctx, bytes.NewReader([]byte{0}))
+	m.recordHolderFailure(err)
+	m.freeBlobs(probe)
+	return err
 }
 
 func (m *Member) writeArchive(ctx context.Context, content io.Reader) (Blob, error) {

@@ -79,6 +79,9 @@ func (a *Archiver) runJob(job link.ArchiveJob) {
 	member := a.visits.Observe(job.Key)
 	defer member.Leave()
 	basis, isNeeded, err := a.beginArchive(member, job)
+	if err == nil && isNeeded {
+		err = a.probeOwners(member)
+	}
 	if err != nil {
 		a.logFailure(job, err)
 		return
@@ -116,6 +119,17 @@ func (a *Archiver) beginArchive(member *visit.Member, job link.ArchiveJob) (basi
 	}
 	basis, err = member.BeginArchive(ctx, job.Slot)
 	return basis, basis.Slot == job.Slot && basis.IsWritten(), err
+}
+
+// probeOwners spares the slot a snapshot that no owner can store. The job's repetition then needs no backoff.
+func (a *Archiver) probeOwners(member *visit.Member) error {
+	ctx, cancel := context.WithTimeout(a.ctx, requestTimeout)
+	defer cancel()
+	for attemptCount := 1; ; attemptCount++ { // The member avoids an owner that has failed it.
+		if err := member.ProbeArchiveSpace(ctx); err == nil || attemptCount == uploadAttemptLimit {
+			return err
+		}
+	}
 }
 
 func (a *Archiver) saveSlot(member *visit.Member, job link.ArchiveJob, basis visit.State) error {

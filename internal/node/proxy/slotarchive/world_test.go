@@ -62,6 +62,7 @@ type world struct {
 	hasFaults  bool
 	// hasFailedServer applies to each restored slot.
 	hasFailedServer bool
+	snapshotCount   int
 }
 
 func newWorld(ctx context.Context, seed uint64) *world {
@@ -157,6 +158,7 @@ func (w *world) OpenSnapshot(ctx context.Context, job link.ArchiveJob, minGenera
 			return fmt.Errorf("%w: %w", link.ErrRefused, link.ErrSlotInUse)
 		}
 		defer attempt.End()
+		w.snapshotCount++
 		slot.transferCount++
 		context.AfterFunc(ctx, func() { w.update(func() { slot.transferCount-- }) })
 		content, err := json.Marshal(slot.writes)
