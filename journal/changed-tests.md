@@ -341,3 +341,16 @@ and names the tests of its promise. The restored tests passed 30 runs, and had n
 | `TestRepeatedPrefixBecomesBenign` | **Was partly lost**: nothing required that a context is separate by protocol and by order | Restored as `TestBenignContextAppliesOnlyToItsProtocolAndItsPredecessor`, which fails if the hash omits the protocol |
 | `TestEscalationAppliesToItsOwnPrefixes`, `TestLongPrefixIsNeverBenign` | Deleted with prefixes | `TestSessionsThatLingerSpendTheBudgetOfAnEscalation`, `TestReplayWaitsForTheContextThatATriggerMayFollow` |
 | `TestOverloadNeedsManySlowOpensAndEndsByItself` | Replaced | `TestLevelNeedsManySlowSamplesAndFallsByItself` |
+
+## Coverage that was restored after 5e986ed4
+
+A shell's slot now always counts as written, and its first archive comes a second after the departure. Second readers found that five tests had lost cases with those changes.
+A model that wrote none of the changes restored them as follows, and kept the Modbus cases. Each passed three runs, and had no further reader.
+
+| Test | What it had lost | Restored | Not restored |
+|---|---|---|---|
+| `TestMovedSessionWaitsForItsVisitsOwners` | The shell | An SSH case, whose output also waits for its dirty mark. The Modbus case must leave no mark | |
+| `TestFailoverDoesNotSplitAVisitThatStartedOver` | The shell | `TestLoginDuringTheFailoverOfAShellSharesItsNewSlot`: the second login waits, and the first connection reads its file | The close of the first shell, since its visit no longer starts over |
+| `TestVisitsSurviveTheirOwnersAndProxies`, last step | The shell that had only read in its slot | That visit is refused like those that wrote, and one that stayed on an emulator is served | That it starts over, which only a controller's visit does now |
+| `TestSlotIsArchivedAtTheEndOfItsFirstConnection` | Deleted with the early job | `TestArchiveHasAJobsWriteThatFollowsTheDeparture`: the same job's write survives the host, and so does a later connection's | An archive without an agent's job, and the refusal after a later connection. `TestKnownIssueOfABusyVisitThatEndsWithItsHost` has the refusal of a dirty visit |
+| `TestArchiveReplacesTheLogUnlessACommandIntervenes` | The slot's creator as the writer | A case with the same conflicts, in which the log stays beside the creator's archive, and the archive after its departure frees it | That the first archive frees the log, which a failover may still need |

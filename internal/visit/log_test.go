@@ -388,10 +388,18 @@ func TestQuotaEndsBeforeTheOwnersRefuse(t *testing.T) {
 }
 
 func TestArchiveReplacesTheLogUnlessACommandIntervenes(t *testing.T) {
+	t.Run("another session writes", func(t *testing.T) { checkArchiveReplacesTheLog(t, false) })
+	t.Run("the slot's creator writes", func(t *testing.T) { checkArchiveReplacesTheLog(t, true) })
+}
+
+func checkArchiveReplacesTheLog(t *testing.T, isCreator bool) {
 	runOnCluster(t, threeAgents, func(t *testing.T, c *modelCluster) {
 		m, _ := c.enterVisit(t, newBinding(0))
 		defer leaveVisit(m)
 		slot := Slot{Decoy: "full", SessionID: "departed"}
+		if isCreator {
+			slot.SessionID = m.binding.SessionID
+		}
 		version := commitDeltas(t, m, 900_000).Version
 		markDirty := func() State {
 			m.MarkDirty(slot)
@@ -415,6 +423,19 @@ func TestArchiveReplacesTheLogUnlessACommandIntervenes(t *testing.T) {
 		}
 		testenv.RequireNoError(t, m.SaveArchive(t.Context(), basis, bytes.NewReader(content), false))
 		time.Sleep(time.Second)
+		if isCreator { // The log stays for its failover, until an archive follows its departure.
+			if state := m.GetStatus().State; state.IsDirty() || !state.HasArchive() || state.SoleWriter != slot.SessionID || state.Log.getSize() < 900_000 {
+				t.Errorf("the state is %+v, expected an archive beside the creator's log", state)
+			}
+			leaveVisit(m)
+			m = c.proxies[0].Observe(NewKey(m.binding))
+			defer leaveVisit(m)
+			time.Sleep(time.Second)
+			basis, err := m.BeginArchive(t.Context(), slot)
+			testenv.RequireNoError(t, err)
+			testenv.RequireNoError(t, m.SaveArchive(t.Context(), basis, bytes.NewReader(content), false))
+			time.Sleep(time.Second)
+		}
 		state, holders := m.GetStatus().State, c.listHolderNames()
 		if stored := c.owners[holders[0]].CountStoredBytes(); state.IsDirty() || len(holders) != copyCount || stored != state.Archive.Size+fileOverhead {
 			t.Errorf("the holders %v store %d bytes for the state %+v", holders, stored, state)

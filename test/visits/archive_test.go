@@ -267,3 +267,21 @@ func TestDepartedVisitsSurviveTheLossOfTheirFullHost(t *testing.T) {
 	expectSlotValues(t, values, round)
 	dirty.expectOnce("cat /tmp/f", closedLogin)
 }
+
+func TestArchiveHasAJobsWriteThatFollowsTheDeparture(t *testing.T) {
+	t.Parallel()
+	c, used, spare := startOnOneHost(t, lab.Options{CheapCounts: map[string]int{"ssh": 1}})
+	single := c.newVisitor(t, "ssh")
+	returning := single.withSource(1)
+	for _, v := range []visitor{single, returning} {
+		v.expectOnce("echo first > /tmp/f; "+trigger+"; (sleep 0.2; echo job >> /tmp/f) >/dev/null 2>&1 &", triggerReply)
+		c.waitForArchives(t, used.agent)
+	}
+	returning.expectOnce("echo second >> /tmp/f", "")
+	spare.restart()
+	c.waitForArchives(t, used.agent)
+	used.eraseDisk()
+	used.restart()
+	single.expectOnce("cat /tmp/f", "first\njob")
+	returning.expectOnce("cat /tmp/f", "first\njob\nsecond")
+}

@@ -69,11 +69,15 @@ func TestVisitsSurviveTheirOwnersAndProxies(t *testing.T) {
 	expectInEachVisit("cat /tmp/f", "content")
 
 	t.Log("a visit whose slot is destroyed starts over only if it has not written")
+	v.withSource(12).expectOnce(trigger, triggerReply) // A shell's slot counts as written after any command.
+	v.withSource(60).expectOnce("echo served", "served")
 	socket := reader.dial(1)[0]
 	reader.exchangeFrame(socket, escalatingRead)
 	socket.Close()
 	testenv.RequireNoError(t, v.Kill("full-host-1"))
-	expectInEachVisit("cat /tmp/f", closedLogin) // Each login first waits 50 s for a host that can restore its archive.
+	// Each login first waits 50 s for a host that can restore its archive.
+	expectInParallel(t, 13, closedLogin, func(index int) string { return v.withSource(index).runOnce("cat /tmp/f") })
+	v.withSource(60).expectOnce("echo served", "served")
 	expectContains(t, reader.runMbpoll("11"), "Written 1")
 }
 
@@ -137,5 +141,25 @@ func TestFailoverDoesNotSplitAVisitThatStartedOver(t *testing.T) {
 		t.Fatalf("the first connection has read %x with the error %v, expected its close", request[:size], err)
 	}
 	expectContains(t, v.runMbpoll(), "[1]: \t11")
+	bystander.expectLine("pwd", "/root")
+}
+
+// A shell's slot counts as written, so its visit cannot start over.
+func TestLoginDuringTheFailoverOfAShellSharesItsNewSlot(t *testing.T) {
+	t.Parallel()
+	v := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
+	v.RunCLI(t, "drain", "proxy-2", "--wait")
+	first, bystander := v.openClient(), v.withSource(1).openClient()
+	first.expectLine(trigger, triggerReply)
+	bystander.expectLine(trigger, triggerReply)
+	testenv.RequireNoError(t, v.Kill("full-host-1"))
+	reply := make(chan string, 1)
+	go func() { reply <- v.runOnce("echo content > /tmp/f; echo written") }()
+	v.waitForGauge("proxy-1", "sessions_active", 3)
+	testenv.RequireNoError(t, v.Restart("full-host-1"))
+
+	expectEqual(t, <-reply, "written")
+	first.expectLine("cat /tmp/f", "content")
+	v.expectOnce("cat /tmp/f", "content")
 	bystander.expectLine("pwd", "/root")
 }
