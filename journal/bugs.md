@@ -270,6 +270,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [rv-1](bugs/rv-1.md) | a pause of a host replaced a working database by an archive in which it stayed down |  |
 | [rv-2](bugs/rv-2.md) | a snapshot prolonged `pg_sleep` |  |
 | [rv-3](bugs/rv-3.md) | beside an idle connection, a login waited 30 s for a lost host |  |
+| [rv-4](bugs/rv-4.md) | after the owners' disks had been full, a departed visit waited up to a minute for its archive |  |
 | [saved-servers-1](bugs/saved-servers-1.md) | a removed program emptied tables at a restore, and a hanging server prevented the restore |  |
 | [saved-servers-2](bugs/saved-servers-2.md) | the timeout of a snapshot, or of its connection to a database, destroyed the slot |  |
 | [single-agent-1](bugs/single-agent-1.md) | an erased single agent passes for a new deployment |  |

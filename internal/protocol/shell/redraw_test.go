@@ -29,7 +29,8 @@ func TestReplayWaitsForEachRedrawThatAnInputCouldChange(t *testing.T) {
 				conn := DelimitTerminals(recorder)
 				defer conn.Close()
 				go func() {
-					for _, err := conn.Read(); err == nil; _, err = conn.Read() {
+					for err := error(nil); err == nil; {
+						_, err = conn.Read()
 					}
 				}()
 				testenv.RequireNoError(t, conn.Write(protocol.Message{Kind: KindSetup, Data: []byte(`{"terminal":{"size":{"columns":15}}}`)}))
