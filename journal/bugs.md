@@ -44,6 +44,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [core-7](bugs/core-7.md) | a cell whose capture nodes are silent keeps its shards for over 3 s |  |
 | [failover-times-2](bugs/failover-times-2.md) | the loss of a slot changes file times |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
+| [harmless-inputs](bugs/harmless-inputs.md) | harmless inputs prevent or delay the handoffs of a third-party visit |  |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
 | [journal-8](bugs/journal-8.md) | a hung server is not detected |  |
 | [journal-28](bugs/journal-28.md) | some state passes between visits |  |

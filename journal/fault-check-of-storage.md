@@ -9,8 +9,31 @@ Testers (models) that wrote none of the code used stock clients on labs of one b
 | 5e986ed4 to 722bdcf1 | The operator's tools and an upgrade | former-retention, second-cluster, accepted-loss-mark, and a regression of journal-41's fix | An upgrade of all nodes under load kept 3,961 confirmed writes |
 | 5cc96062 | The fixes of owners, identity and archives | rv-1 to 4; three were regressions | 10,545 confirmed writes and 42 faults, with no rollback or wrong read. **59 busy visits were lost** (journal-1), and one departed (rv-4). Six were refused after all owners and their host were erased |
 | b15a905c, dc40b8f2 | The fixes of standbys, recording, terminals and passwords | rs-1 to 6; three were regressions | 29 sessions a run survived 18 stops, kills, pauses and drains |
+| 8e303098 | The fixes of third-party decoys, splices and silent hosts | harmless-inputs, which is three regressions | 64 spliced Modbus visits under kills and pauses, with no wrong read |
 
-The checker's verdict was FAIL in every recorded run, at least for the Modbus divergence of a former primary, which is open. Some of those divergences were not read.
+The fixes of wave-1, rs-5 and rv-4 have had no independent check. The checker's verdict was FAIL in every recorded run, at least for the Modbus divergence of a former primary, which is open. Some of those divergences were not read.
+
+## Cost of the fixes together
+
+`peak-visits.yaml --scale 0.15 --warmup 45s --duration 30s --pacing=false`, with about 51 handoffs, in three alternating runs on an otherwise idle 32-core AMD EPYC VM. No run had a violation or a failed session.
+The hypervisor withheld 96 and 76 CPU seconds in the third pair, and under 3 in the others. The runs are too short for the steady state of retained slots.
+
+| | 5e986ed4 | 0599623f |
+|---|---|---|
+| CPU seconds without the generator | 203, 176, 199 | 187, 187, 199 |
+| Unnoticed handoffs | 82, 94, 78% | 86, 84, 94% |
+| Handoffs within 150 ms | 100, 94, 92% | 90, 92, 96% |
+| Added delay at p99, ms | 25, 12, 124 | 19, 17, 19 |
+
+## Tests that second readers found weaker
+
+[Changed tests](changed-tests.md) has the coverage that was restored. These remain:
+
+- `TestNewDeploymentServesWhileAnOwnerHasNeverStarted` was replaced by its opposite, since that exception lost data.
+- The model of `slotarchive` allows 4.5 s for a copy, not 1 s, but now includes the agent's real schedule.
+- A silent slot with a connection must outlast 4 s, not 10 s, and the case in which that connection leaves is gone.
+- No test stops a proxy beside a drained standby without the capture log.
+- `FuzzFraming` joins any continuation to its request, although the fix needs that only for Telnet's LF or NUL.
 
 ## Leads
 

@@ -187,3 +187,26 @@ func TestKnownIssueOfAnExpiryThatOnlyAnOverlappingConnectionSaw(t *testing.T) {
 	v.RunCLI(t, "drain", "redis-full", "--undo")
 	expectEqual(t, v.runRedis(`EVAL "return redis.call('exists', 'lock')" 0`), ":1")
 }
+
+// The fixes of connectors-4 and connectors-5 keep these visits on their server, which they left before.
+func TestKnownIssueOfHarmlessInputsThatPreventAVisitsHandoff(t *testing.T) {
+	t.Parallel()
+	testenv.RequireProgram(t, "redis-server")
+	attachment, err := lab.LoadAttachment("../../examples/attach/redis.yaml")
+	testenv.RequireNoError(t, err)
+	v := startCluster(t, lab.Options{CheapCounts: map[string]int{"redis": 1}, Attachment: attachment, Rules: []byte(evalRules)}).newVisitor(t, "redis")
+	expectEqual(t, v.runRedis("SET key value"), "+OK")
+	v.waitForCloses()
+	v.runRedis("INFO")
+	v.waitForCloses()
+	expectContains(t, v.runRedis(countList), "-NOPERM")
+
+	scanner := v.withSource(1)
+	probe := scanner.dial(1)[0]
+	fmt.Fprint(probe, "help")
+	testenv.RequireNoError(t, probe.(*net.TCPConn).CloseWrite())
+	readAvailable(probe, clientTimeout)
+	probe.Close()
+	scanner.waitForCloses()
+	expectContains(t, scanner.runRedis(countList), "-NOPERM")
+}
