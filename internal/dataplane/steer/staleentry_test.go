@@ -4,6 +4,9 @@ import (
 	"net"
 	"testing"
 
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+
 	"decoysplice/internal/cluster/flowtable"
 )
 
@@ -15,7 +18,18 @@ func TestKnownIssueOfAStaleEntryWithTheOwnersEpoch(t *testing.T) {
 	flow := Flow{Source: conn.LocalAddr().(*net.TCPAddr).AddrPort(), Target: conn.RemoteAddr().(*net.TCPAddr).AddrPort()}
 	staleMark, ownerMark := peer{n.deployment.Proxies[0].Address.Addr()}.getMark(), peer{n.deployment.Proxies[1].Address.Addr()}.getMark()
 	var mark uint32
-	n.runInside(n.flowSwitch, func() (err error) {
+	// The process's socket stays in the namespace of the first test that has used it.
+	processSockets := getConntrackSockets
+	defer func() { getConntrackSockets = processSockets }()
+	n.runInside(n.flowSwitch, func() error {
+		socket, err := nl.Subscribe(unix.NETLINK_NETFILTER)
+		if err != nil {
+			return err
+		}
+		defer socket.Close()
+		getConntrackSockets = func() (map[int]*nl.SocketHandle, error) {
+			return map[int]*nl.SocketHandle{unix.NETLINK_NETFILTER: {Socket: socket}}, nil
+		}
 		if err = (&flowSwitch{tunnel: n.tunnel}).correctOwner(flow, ownerMark); err == nil {
 			mark, err = readFlowMark(flow)
 		}
