@@ -122,12 +122,17 @@ func (h headerTracker) inspectSegment(packet gopacket.Packet, now time.Time) str
 		return ""
 	}
 	current := segmentTraits{ttl: header.TTL, flags: header.Flags, arrivalTime: now}
+	hasMSS := false
 	for _, option := range segment.Options {
+		hasMSS = hasMSS || option.OptionType == layers.TCPOptionKindMSS
 		if option.OptionType == layers.TCPOptionKindTimestamps && len(option.OptionData) >= 4 {
 			current.hasTimestamp, current.timestamp = true, binary.BigEndian.Uint32(option.OptionData)
 		}
 	}
 	flow := [2]gopacket.Flow{header.NetworkFlow(), segment.TransportFlow()}
+	if segment.SYN && !hasMSS { // A switch provokes the reset of a lost proxy's flow. No connection starts with that.
+		return ""
+	}
 	if segment.SYN {
 		if len(h) == trackedFlowLimit {
 			clear(h)

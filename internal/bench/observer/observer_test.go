@@ -73,10 +73,19 @@ func TestEscapeInspectorReportsAllButReplies(t *testing.T) {
 func buildSegment(t *testing.T, isSYN bool, ttl uint8, timestamp uint32) gopacket.Packet {
 	t.Helper()
 	option := layers.TCPOption{OptionType: layers.TCPOptionKindTimestamps, OptionData: binary.BigEndian.AppendUint64(nil, uint64(timestamp)<<32)}
+	options := []layers.TCPOption{option}
+	if isSYN {
+		options = append(options, layers.TCPOption{OptionType: layers.TCPOptionKindMSS, OptionData: []byte{5, 0xb4}})
+	}
+	return buildSegmentWithOptions(t, isSYN, ttl, options)
+}
+
+func buildSegmentWithOptions(t *testing.T, isSYN bool, ttl uint8, options []layers.TCPOption) gopacket.Packet {
+	t.Helper()
 	buffer := gopacket.NewSerializeBuffer()
 	if err := gopacket.SerializeLayers(buffer, gopacket.SerializeOptions{FixLengths: true},
 		&layers.IPv4{Version: 4, TTL: ttl, Protocol: layers.IPProtocolTCP, SrcIP: net.IP{127, 0, 0, 2}, DstIP: net.IP{127, 0, 0, 1}},
-		&layers.TCP{SrcPort: 22, DstPort: 40000, SYN: isSYN, ACK: true, Options: []layers.TCPOption{option}},
+		&layers.TCP{SrcPort: 22, DstPort: 40000, SYN: isSYN, ACK: true, Options: options},
 	); err != nil {
 		t.Fatal(err)
 	}
@@ -100,5 +109,17 @@ func TestHeaderTrackerReportsAnotherHostsSegment(t *testing.T) {
 		if (finding == "") != (test.expected == "") || !strings.Contains(finding, test.expected) {
 			t.Errorf("%+v: finding is %q", test, finding)
 		}
+	}
+}
+
+func TestChallengeOfASwitchDoesNotReplaceTheHandshake(t *testing.T) {
+	tracker, now := headerTracker{}, time.Now()
+	tracker.inspectSegment(buildSegment(t, true, 64, 1000), now)
+	tracker.inspectSegment(buildSegmentWithOptions(t, true, 64, nil), now)
+	if finding := tracker.inspectSegment(buildSegment(t, false, 64, 1000), now); finding != "" {
+		t.Errorf("a delayed segment of the connection has the finding %q", finding)
+	}
+	if finding := tracker.inspectSegment(buildSegmentWithOptions(t, false, 64, nil), now); !strings.Contains(finding, "timestamp option") {
+		t.Errorf("a segment without the option has the finding %q", finding)
 	}
 }

@@ -226,9 +226,19 @@ func TestStateCheckFindsMissingAndUnexpectedWrites(t *testing.T) {
 			if verdict := bed.connect(tier, protocol.Binding{}).checkState(nil, primary.deltas); verdict != "verdict: "+bed.difference {
 				t.Errorf("tier %s, missing write: %s", tier, verdict)
 			}
-			if verdict := bed.connect(tier, protocol.Binding{}).checkState([]protocol.Message{bed.write}, nil); !strings.HasSuffix(verdict, "is 0x5a, expected 0x00") {
-				t.Errorf("tier %s, unexpected write: %s", tier, verdict)
-			}
+		}
+		if verdict := bed.connect(protocol.Full, protocol.Binding{}).checkState([]protocol.Message{bed.write}, nil); !strings.HasSuffix(verdict, "is 0x5a, expected 0x00") {
+			t.Errorf("unexpected write: %s", verdict)
+		}
+	})
+}
+
+// An emulator's unexpected write shows in its deltas instead.
+func TestFormerPrimaryPassesTheStateCheck(t *testing.T) {
+	runForEachProtocol(t, func(t *testing.T, bed *testbed) {
+		primary := bed.connect(protocol.Cheap, protocol.Binding{})
+		if verdict := primary.checkState([]protocol.Message{bed.write}, nil); verdict != "verdict: " || len(primary.deltas) != 1 {
+			t.Errorf("after a write with %d deltas, %s", len(primary.deltas), verdict)
 		}
 	})
 }

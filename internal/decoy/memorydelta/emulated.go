@@ -59,5 +59,7 @@ func (m *EmulatedMemory) CommitWrite(change Range, rendering protocol.Rendering)
 	}
 	m.remainingBytes -= uint64(len(delta.Data))
 	m.WriteArea(change.Area, change.Offset, change.Data)
+	// A primary is not sent its own deltas, and a vote can make it a follower. The proxy compares the emitted ones.
+	_ = m.expected.writeRange(change)
 	return delta, true
 }
