@@ -132,6 +132,7 @@ func newConfigApplyCommand() *cobra.Command {
 			change.UnusedOwners = cluster.listUnusedOwners(command.Context(), previous)
 		}
 		if err = cluster.applyChange(command, change); err == nil && parseErr == nil {
+			cluster.waitForAddedOwners(command, previous)
 			for _, restart := range cluster.deployment.ListPendingRestarts(previous) {
 				fmt.Fprintf(command.OutOrStdout(), "The key %s is read at start: copy the file to %s, and restart them.\n", restart.Key, strings.Join(restart.Names, ", "))
 			}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/lab"
 )
 
@@ -22,6 +23,12 @@ func TestLoginsSurviveAFailedAgentAfterTheRemovalOfAnother(t *testing.T) {
 	remaining := regexp.MustCompile(` *- name: agent-3\n(?: .*\n)*`).ReplaceAll(deployment.Source, nil)
 	testenv.RequireNoError(t, errors.Join(c.Kill("agent-3"), os.WriteFile(deployment.Path, remaining, 0o600)))
 	c.RunCLI(t, "config", "apply")
+	changed, err := c.LoadDeployment()
+	testenv.RequireNoError(t, err)
+	witness := changed.ListVisitOwners().Witness
+	if count, err := monitor.SumGauge(c.RunCLI(t, "metrics", witness), "visit_owner_recovering"); count != 0 || err != nil {
+		t.Fatalf("config apply has returned before %s has caught up (error: %v)", witness, err)
+	}
 	v.waitForNodeLog("proxy-1", "owner=agent-2 visit_count=")
 	testenv.RequireNoError(t, c.Kill("agent-2"))
 	v.expectOnce("echo after", "after")
