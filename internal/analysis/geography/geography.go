@@ -83,13 +83,16 @@ func decodeLocation(result maxminddb.Result) Location {
 		_ = result.DecodePath(&text, path...) // Another layout has another type there.
 		return text
 	}
-	var number uint32
+	decodeNumber := func(path ...any) (number uint32) {
+		_ = result.DecodePath(&number, path...) // Another layout has another type there.
+		return number
+	}
 	location := Location{
 		ASN:          decodeText("asn"),
-		Organization: cmp.Or(decodeText("autonomous_system_organization"), decodeText("as_name")),
+		Organization: cmp.Or(decodeText("autonomous_system_organization"), decodeText("traits", "autonomous_system_organization"), decodeText("as_name")),
 		Country:      cmp.Or(decodeText("country", "iso_code"), decodeText("country_code"), decodeText("country"), decodeText("registered_country", "iso_code")),
 	}
-	if result.DecodePath(&number, "autonomous_system_number") == nil && number > 0 {
+	if number := cmp.Or(decodeNumber("autonomous_system_number"), decodeNumber("traits", "autonomous_system_number")); number > 0 {
 		location.ASN = fmt.Sprint("AS", number)
 	}
 	return location

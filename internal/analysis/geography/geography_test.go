@@ -31,10 +31,12 @@ func TestFilesOfSeveralLayoutsAreJoined(t *testing.T) {
 		writeDatabase(t, "192.0.2.0/24", mmdbtype.Map{"autonomous_system_number": mmdbtype.Uint32(64500), "autonomous_system_organization": mmdbtype.String("A")}),
 		writeDatabase(t, "192.0.2.0/25", mmdbtype.Map{"country": mmdbtype.Map{"iso_code": mmdbtype.String("AA")}}),
 		writeDatabase(t, "198.18.0.0/15", mmdbtype.Map{"asn": mmdbtype.String("AS64501"), "as_name": mmdbtype.String("B"), "country": mmdbtype.String("Name"), "country_code": mmdbtype.String("ZZ")}),
+		writeDatabase(t, "198.51.100.0/24", mmdbtype.Map{"traits": mmdbtype.Map{"autonomous_system_number": mmdbtype.Uint32(64502), "autonomous_system_organization": mmdbtype.String("C")}}),
 	})
 	testenv.RequireNoError(t, err)
 	for address, expected := range map[string]Location{
 		"::ffff:192.0.2.1": {"AS64500", "A", "AA"}, "192.0.2.200": {"AS64500", "A", ""}, "198.18.0.1": {"AS64501", "B", "ZZ"}, "203.0.113.1": {}, "2001:db8::1": {},
+		"198.51.100.1": {"AS64502", "C", ""},
 	} {
 		if actual := database.Locate(netip.MustParseAddr(address)); actual != expected {
 			t.Errorf("%s is at %+v, expected %+v", address, actual, expected)

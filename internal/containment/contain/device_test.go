@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -204,4 +205,20 @@ func TestLentTapIsDownAndKeepsItsAddressAcrossACrash(t *testing.T) {
 		expectInterface(t, network.Isolated, name, "up", address)
 		return nil
 	}))
+}
+
+func TestInterfaceWithTooManyAddressesIsRefusedWithTheLimit(t *testing.T) {
+	const name = "decoytap"
+	network, firewall := installRules(t)
+	testenv.RequireNoError(t, namespace.Run(network.Gateway, func() error {
+		tap := &netlink.Tuntap{LinkAttrs: netlink.LinkAttrs{Name: name}, Mode: netlink.TUNTAP_MODE_TAP}
+		err := netlink.LinkAdd(tap)
+		for index := range byte(12) {
+			err = errors.Join(err, netlink.AddrAdd(tap, &netlink.Addr{IPNet: namespace.ConvertPrefix(netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 1, index, 1}), 30))}))
+		}
+		return err
+	}))
+	if err := firewall.EnableInterface(name); err == nil || !strings.Contains(err.Error(), "its 12 IPv4 addresses take") {
+		t.Errorf("the error is %v, expected one that names the limit", err)
+	}
 }

@@ -38,6 +38,9 @@ func (s *linkSet) close() {
 	}
 }
 
+// maxAliasSize is the kernel's limit.
+const maxAliasSize = 255
+
 // savedAddress is an element of the JSON array in an interface's alias. A move to another
 // namespace deletes the addresses and keeps the alias, so a crash at any step loses nothing.
 type savedAddress struct {
@@ -88,6 +91,9 @@ func (s *linkSet) saveAddresses(device netlink.Link) error {
 	alias, err := json.Marshal(addresses)
 	if err != nil {
 		return err
+	}
+	if len(alias) > maxAliasSize {
+		return fmt.Errorf("its %d IPv4 addresses take %d bytes of its alias, expected at most %d: remove some", len(addresses), len(alias), maxAliasSize)
 	}
 	return s.handle.LinkSetAlias(device, string(alias))
 }
