@@ -57,7 +57,9 @@ type Sources struct {
 // needsReplay reports whether item shows a rule that the tested ones lack for its command.
 func (s *session) needsReplay(item *index.FeedItem) bool {
 	var text string
-	if match, _ := item.Event.(event.RuleMatch); match.Outcome == event.RuleLimited {
+	if match, _ := item.Event.(event.RuleMatch); match.Outcome == event.RuleSuppressed {
+		return s.set.GetUnsupportedTrigger() != nil // Later lines of a script can precede the match in the log.
+	} else if match.Outcome == event.RuleLimited {
 		text = match.Command
 	} else if begin, isBegin := item.Event.(event.HandoffBegin); isBegin && !s.hasRecordedEscalation && s.set.IsCommandRule(begin.Rule) {
 		text = begin.Command

@@ -2,11 +2,14 @@ package backtest
 
 import (
 	"slices"
+	"time"
 
 	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/shell"
+	"decoysplice/internal/protocol/shell/determinism"
 )
 
 // session replays one recorded session under the tested rules.
@@ -21,6 +24,8 @@ type session struct {
 	commands []*index.FeedItem
 	// hasRecordedEscalation and startsOnFullMachine describe the log, and isEscalated the replay.
 	hasRecordedEscalation, startsOnFullMachine, isEscalated bool
+	// jobEndTime is when the last background job of commands ends.
+	jobEndTime time.Time
 	// isUndecided is true while the session lacks a verdict that it needs.
 	isUndecided bool
 	// causes maps an item to the recorded escalation that follows it whatever the rules on commands are.
@@ -32,6 +37,18 @@ func (s *session) prepareItem(item *index.FeedItem) {
 	switch details := item.Event.(type) {
 	case nil:
 		s.commands = append(s.commands, item)
+		if duration := determinism.GetJobDuration(protocol.Message{Command: item.Command}); duration > 0 && s.protocol == shell.Protocol && item.Time.Add(duration).After(s.jobEndTime) {
+			s.jobEndTime = item.Time.Add(duration)
+		}
+	case event.Close:
+		// A session that has stayed on its emulator has recorded this cause itself.
+		if s.hasRecordedEscalation && !s.startsOnFullMachine && item.Time.Before(s.jobEndTime) {
+			s.addCause(item, rules.CauseBackgroundJob)
+		}
+	case event.RuleMatch:
+		if details.Outcome == event.RuleSuppressed {
+			s.addCause(item, details.Rule)
+		}
 	case event.Attach:
 		s.startsOnFullMachine = details.Tier == string(protocol.Full)
 	case event.HandoffBegin:

@@ -35,6 +35,9 @@ func DescribeEvent(details event.Event) string {
 	case event.HandoffBegin:
 		return "escalated by rule " + details.Rule
 	case event.RuleMatch:
+		if details.Outcome == event.RuleSuppressed {
+			return "not escalated for " + details.Rule
+		}
 		return string(details.Outcome) + " by rule " + details.Rule
 	case event.Commit:
 		return fmt.Sprintf("%s committed to %s decoy %s (epoch %d, verified exchanges: %d)", details.Cause, details.Tier, details.Decoy, details.Epoch, details.VerifiedCount)

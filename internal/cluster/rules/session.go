@@ -11,7 +11,7 @@ import (
 )
 
 // maxLoggedCommandSize bounds the text that an event.RuleMatch repeats.
-const maxLoggedCommandSize = 2048
+const maxLoggedCommandSize = 8192
 
 // Command is a command with all that a rule can depend on.
 type Command struct {
@@ -33,15 +33,15 @@ type Session struct {
 // SessionState is what a Session takes to another proxy.
 type SessionState struct {
 	// admissions says for each rule that has matched whether its rate has admitted the session.
-	admissions map[string]bool
-	isLimited  bool
+	admissions              map[string]bool
+	isLimited, isSuppressed bool
 }
 
 // CopyState returns the state for a Session on another proxy.
 func (s *Session) CopyState() SessionState {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return SessionState{admissions: maps.Clone(s.admissions), isLimited: s.isLimited}
+	return SessionState{admissions: maps.Clone(s.admissions), isLimited: s.isLimited, isSuppressed: s.isSuppressed}
 }
 
 // FindTrigger applies the first escalating rule that command matches. If that rule's rate refuses
@@ -99,6 +99,20 @@ func (s *Session) GetUnsupportedTrigger(set *Set) *Trigger {
 	return set.GetUnsupportedTrigger()
 }
 
+// FindUnsupportedTrigger is GetUnsupportedTrigger for cause. If set has none, it returns a match for the session's first call.
+func (s *Session) FindUnsupportedTrigger(set *Set, cause string) (*Trigger, []event.RuleMatch) {
+	if trigger := s.GetUnsupportedTrigger(set); trigger != nil {
+		return &Trigger{Rule: cause, HoldTimeout: trigger.HoldTimeout}, nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if set.GetUnsupportedTrigger() != nil || s.isSuppressed {
+		return nil, nil
+	}
+	s.isSuppressed = true
+	return nil, []event.RuleMatch{{Rule: cause, Outcome: event.RuleSuppressed}}
+}
+
 // admit counts the session once for each rule.
 func (s *Session) admit(r *rule, command Command) (isAdmitted, isFirst bool) {
 	key := string(r.Action) + " " + r.Name
@@ -113,5 +127,7 @@ func (s *Session) admit(r *rule, command Command) (isAdmitted, isFirst bool) {
 }
 
 func newMatch(r *rule, outcome event.RuleOutcome, command Command) event.RuleMatch {
-	return event.RuleMatch{Rule: r.Name, Outcome: outcome, Command: command.Text[:min(len(command.Text), maxLoggedCommandSize)]}
+	return event.RuleMatch{
+		Rule: r.Name, Outcome: outcome, Command: command.Text[:min(len(command.Text), maxLoggedCommandSize)], IsTruncated: len(command.Text) > maxLoggedCommandSize,
+	}
 }

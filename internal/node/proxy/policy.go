@@ -38,18 +38,20 @@ func (p *policy) IsRisky(command string) bool {
 
 // GetTypeAheadTrigger treats type-ahead as a kind of unsupported input.
 func (p *policy) GetTypeAheadTrigger() *rules.Trigger {
-	trigger := p.ruleSession.GetUnsupportedTrigger(p.getRules())
-	if trigger == nil {
-		return nil
-	}
-	return &rules.Trigger{Rule: rules.CauseTypeAhead, HoldTimeout: trigger.HoldTimeout}
+	return p.findUnsupportedTrigger(rules.CauseTypeAhead)
+}
+
+func (p *policy) findUnsupportedTrigger(cause string) *rules.Trigger {
+	trigger, matches := p.ruleSession.FindUnsupportedTrigger(p.getRules(), cause)
+	p.logRuleMatches(matches)
+	return trigger
 }
 
 func (p *policy) InspectOutput(output protocol.Message) *rules.Trigger {
 	set := p.getRules()
 	switch {
 	case output.Has(protocol.Unsupported):
-		return p.ruleSession.GetUnsupportedTrigger(set)
+		return p.findUnsupportedTrigger(rules.CauseUnsupported)
 	case len(output.Data) == 0:
 		return nil
 	default:

@@ -5,6 +5,8 @@ type RuleMatch struct {
 	Rule    string      `json:"rule"`
 	Outcome RuleOutcome `json:"outcome"`
 	Command string      `json:"command"`
+	// IsTruncated is true if Command has only the start of the text.
+	IsTruncated bool `json:"truncated,omitempty"`
 }
 
 // RuleOutcome says what a match has led to.
@@ -16,6 +18,8 @@ const (
 	RuleAlerted RuleOutcome = "alerted"
 	// RuleLimited means that the rule's rate has prevented its escalation or its alert.
 	RuleLimited RuleOutcome = "limited"
+	// RuleSuppressed means that escalate_unsupported is false. Rule is then the cause that would have escalated the session.
+	RuleSuppressed RuleOutcome = "suppressed"
 )
 
 // EventName implements Event.
