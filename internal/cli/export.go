@@ -32,7 +32,7 @@ func newExportCowrieCommand() *cobra.Command {
 	path := command.Flags().StringP("output", "o", "", "append to this `file`, resuming from FILE"+export.CheckpointSuffix+" (default: standard output)")
 	follow := command.Flags().Bool("follow", false, "keep writing new events until interrupted")
 	setIndexAction(command, func(ctx context.Context, log *indexedLog, _ []string) error {
-		filter, err := filters.parseFilter()
+		filter, err := filters.parseFilter(ctx, log.Catalog)
 		if err != nil {
 			return err
 		}
@@ -72,7 +72,7 @@ func newExportSTIXCommand() *cobra.Command {
 	command := &cobra.Command{Use: "stix", Short: "Write the addresses, URLs and file hashes of matching sessions as STIX 2.1 indicators", Args: cobra.NoArgs}
 	filters, writeOutput := addFilterFlags(command), addOutputFlag(command)
 	setIndexAction(command, func(ctx context.Context, log *indexedLog, _ []string) error {
-		filter, err := filters.parseFilter()
+		filter, err := filters.parseFilter(ctx, log.Catalog)
 		if err == nil {
 			filter, err = log.NarrowFilter(ctx, filter)
 		}
@@ -212,7 +212,7 @@ func addOutputFlag(command *cobra.Command) func(write func(io.Writer) error) err
 // selectSessions updates the index, and returns a function that passes the sessions with the ID prefixes
 // to a batch, or else those that filters select. needsFiles omits those without an uploaded or written file.
 func (l *indexedLog) selectSessions(ctx context.Context, filters filterFlags, prefixes []string, needsFiles bool) (func(view.Batch) error, error) {
-	filter, err := filters.parseFilter()
+	filter, err := filters.parseFilter(ctx, l.Catalog)
 	if err == nil && len(prefixes) > 0 && !filter.IsEmpty() {
 		err = errors.New("pass either session IDs or filters")
 	}

@@ -22,16 +22,13 @@ func newExportWebhookCommand() *cobra.Command {
 	checkpointPath := command.Flags().String("checkpoint", "", "`file` that records what has been delivered; a new one starts at the end of the log")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("url-file"), command.MarkFlagRequired("checkpoint")))
 	setIndexAction(command, func(ctx context.Context, log *indexedLog, _ []string) error {
-		filter, filterErr := filters.parseFilter()
+		filter, filterErr := filters.parseFilter(ctx, log.Catalog)
 		endpoint, err := readSecretFile(*urlPath)
 		if err := errors.Join(filterErr, err); err != nil {
 			return err
 		}
-		position, err := log.findEndPosition(ctx)
-		if err != nil {
-			return err
-		}
-		sender, err := webhook.Open(strings.Join(append([]string{endpoint}, *headers...), "\n"), *checkpointPath, position)
+		findEnd := func() (index.Position, error) { return log.findEndPosition(ctx) }
+		sender, err := webhook.Open(strings.Join(append([]string{endpoint}, *headers...), "\n"), *checkpointPath, findEnd)
 		if err != nil {
 			return err
 		}

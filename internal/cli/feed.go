@@ -80,18 +80,19 @@ func (l *indexedLog) writeItems(output io.Writer, items []index.FeedItem, writeI
 	return buffered.Flush()
 }
 
-// findEndPosition waits for a complete read, and returns the position after it.
+// findEndPosition waits until one index is complete. readFeed follows each other one from its first answer.
 func (l *indexedLog) findEndPosition(ctx context.Context) (index.Position, error) {
+	defer l.progress.clearLine()
 	warnings := rate.Sometimes{First: 1}
 	for running := true; running; running = sleep.For(ctx, index.PollInterval) {
-		l.incomplete = nil
-		if err := l.catchUp(ctx, true); err != nil {
-			return index.Position{}, err
+		position, err := l.FindEndPosition(ctx)
+		if !errors.Is(err, reader.ErrIncomplete) {
+			return position, err
 		}
-		if l.incomplete == nil {
-			return l.GetPosition(ctx)
+		if position.CountAwaitedEnds() < len(position.Cells) {
+			return position, nil
 		}
-		warnings.Do(func() { slog.Warn("waiting for the capture nodes", "error", l.incomplete) })
+		warnings.Do(func() { slog.Warn("waiting for the capture nodes", "error", err) })
 	}
 	return index.Position{}, context.Cause(ctx)
 }

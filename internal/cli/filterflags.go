@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/url"
 	"slices"
@@ -54,8 +55,11 @@ func (f filterFlags) encodeCheckpointFilter() string {
 	return values.Encode()
 }
 
-func (f filterFlags) parseFilter() (index.Filter, error) {
+func (f filterFlags) parseFilter(ctx context.Context, catalog *index.Catalog) (index.Filter, error) {
 	filter, err := index.ParseFilter(f.getValues())
+	if err == nil {
+		err = catalog.CheckProtocols(ctx, filter)
+	}
 	if err != nil {
 		return filter, fmt.Errorf("--%w", err)
 	}

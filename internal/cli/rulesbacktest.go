@@ -32,7 +32,7 @@ func newRulesBacktestCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		filter, err := filters.parseFilter()
+		filter, err := filters.parseFilter(ctx, log.Catalog)
 		if err == nil {
 			err = log.catchUp(ctx, filter.UsesUploads())
 		}

@@ -50,7 +50,7 @@ func (k listingKind[Row]) addAction(command *cobra.Command) *cobra.Command {
 		if listing.Limit = int(*limit); !*asJSON && !command.Flags().Changed("limit") {
 			listing.Limit = defaultTableLimit
 		}
-		filter, err := filters.parseFilter()
+		filter, err := filters.parseFilter(ctx, log.Catalog)
 		if err == nil {
 			err = log.catchUp(ctx, true)
 		}

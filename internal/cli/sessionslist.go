@@ -32,7 +32,7 @@ func newSessionsListCommand() *cobra.Command {
 	limit := command.Flags().Uint32("limit", 0, fmt.Sprintf("list only the newest `count` sessions; 0 lists all (default %d, or 0 with --json)", defaultTableLimit))
 	asJSON := addJSONLinesFlag(command)
 	setIndexAction(command, func(ctx context.Context, log *indexedLog, _ []string) error {
-		filter, err := filters.parseFilter()
+		filter, err := filters.parseFilter(ctx, log.Catalog)
 		if err == nil {
 			err = log.catchUp(ctx, filter.UsesUploads())
 		}

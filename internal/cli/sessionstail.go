@@ -18,7 +18,7 @@ func newSessionsTailCommand() *cobra.Command {
 	filters := addFilterFlags(command)
 	asJSON := command.Flags().Bool("json", false, "print the lines of \"export cowrie\"")
 	setIndexAction(command, func(ctx context.Context, log *indexedLog, _ []string) error {
-		filter, err := filters.parseFilter()
+		filter, err := filters.parseFilter(ctx, log.Catalog)
 		if err != nil {
 			return err
 		}

@@ -23,7 +23,7 @@ func newSessionsTopCommand() *cobra.Command {
 	asJSON := addJSONLinesFlag(command)
 	setIndexAction(command, func(ctx context.Context, log *indexedLog, arguments []string) error {
 		field := arguments[0]
-		filter, err := filters.parseFilter()
+		filter, err := filters.parseFilter(ctx, log.Catalog)
 		if err == nil {
 			err = log.catchUp(ctx, strings.HasSuffix(field, "-hash") || filter.UsesUploads())
 		}

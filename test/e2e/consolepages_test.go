@@ -142,7 +142,7 @@ func (c *recordedConsole) checkSignIn() {
 
 func (c *recordedConsole) checkSearchPages() {
 	c.openRoute("sessions")
-	c.runSteps(chromedp.Click(".expander"), chromedp.SendKeys(`input[name="user"]`, "bulk "), chromedp.SendKeys(`input[name="protocol"]`, "SMTP \r"))
+	c.runSteps(chromedp.Click(".expander"), chromedp.SendKeys(`input[name="user"]`, "bulk"), chromedp.SendKeys(`input[name="protocol"]`, "SMTP \r"))
 	addresses := map[string]bool{}
 	for first := int64(1); first < generatedSessionCount; first += 100 {
 		c.waitForText(".pager", fmt.Sprintf("[%s to %s of 8,300 sessions", humanize.Comma(first), humanize.Comma(first+99)))

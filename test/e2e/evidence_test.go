@@ -285,6 +285,13 @@ func (a *analysis) tryCLI(arguments ...string) string {
 
 func (a *analysis) checkLostDisks(t *testing.T) {
 	const lossText = "batches have no copy left"
+	const readWarnings = `import json, sys, zipfile; print(json.load(zipfile.ZipFile(sys.argv[1]).open("visit.json")).get("warnings"))`
+	id, bundlePath := a.listSessionIDs(t, "--limit", "1")[0], filepath.Join(t.TempDir(), "visit.zip")
+	expectBundleWarning := func(expected string) {
+		a.tryCLI("export", "bundle", id, "--output", bundlePath)
+		warnings, _ := exec.Command("/usr/bin/python3", "-c", readWarnings, bundlePath).CombinedOutput()
+		expectContains(t, string(warnings), "of the visit may be missing: "+expected)
+	}
 	testenv.RequireNoError(t, errors.Join(a.EraseDisk("capture-1"), a.EraseDisk("capture-2"), a.Restart("capture-1"), a.Restart("capture-2")))
 	testenv.WaitUntil(t, "health reports the loss", func() bool { return strings.Contains(a.tryCLI("health"), lossText) })
 	for _, arguments := range []string{"export cowrie", "export stix", "export pcapng", "sessions list", "sessions top user", "egress", "sessions list --offline"} {
@@ -292,7 +299,9 @@ func (a *analysis) checkLostDisks(t *testing.T) {
 			t.Errorf("%s reports %q, expected the loss", arguments, failure)
 		}
 	}
+	expectBundleWarning("")
 	a.RunCLI(t, "capture", "accept-loss")
 	a.RunCLI(t, "health", "capture-1", "capture-2", "capture-3", "--wait", "1m")
 	a.RunCLI(t, "export", "cowrie")
+	expectBundleWarning("an operator has accepted a loss")
 }

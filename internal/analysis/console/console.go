@@ -99,6 +99,8 @@ func writeError(response http.ResponseWriter, err error) {
 	status := http.StatusInternalServerError
 	if errors.Is(err, index.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
 		status = http.StatusNotFound
+	} else if errors.Is(err, index.ErrUnavailable) {
+		status = http.StatusServiceUnavailable
 	} else if errors.As(err, &requestError{}) || errors.Is(err, index.ErrAmbiguous) || errors.Is(err, index.ErrNoGeography) {
 		status = http.StatusBadRequest
 	}

@@ -2,7 +2,9 @@ package console
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
+	"strconv"
 
 	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/analysis/sanitize"
@@ -13,11 +15,15 @@ const listingSize = 50
 func (s *server) parseListing(request *http.Request, defaultOrder index.Order) (index.Filter, index.Listing, error) {
 	query := request.URL.Query()
 	listing, listingErr := index.ParseListing(query.Get("new"), query.Get("order"), defaultOrder)
-	filter, err := s.parseFilter(request, "new", "order")
+	filter, err := s.parseFilter(request, "new", "order", "offset")
 	if err := cmp.Or(listingErr, err); err != nil {
 		return filter, listing, requestError{err}
 	}
-	listing.Limit = listingSize
+	offset, err := strconv.ParseUint(cmp.Or(query.Get("offset"), "0"), 10, 31)
+	if err != nil {
+		return filter, listing, requestError{fmt.Errorf("offset is %.80q, expected a number of rows", query.Get("offset"))}
+	}
+	listing.Offset, listing.Limit = int(offset), listingSize
 	return filter, listing, nil
 }
 
@@ -40,7 +46,7 @@ func (s *server) listCampaigns(request *http.Request) (any, error) {
 			escapeContent(&campaign.Payloads[position].Content)
 		}
 	}
-	return map[string]any{"rows": campaigns, "total_count": totalCount, "freshness": freshness}, err
+	return map[string]any{"rows": campaigns, "total_count": totalCount, "page_size": listingSize, "freshness": freshness}, err
 }
 
 func (s *server) listPayloads(request *http.Request) (any, error) {
@@ -53,5 +59,5 @@ func (s *server) listPayloads(request *http.Request) (any, error) {
 	for position := range payloads {
 		escapeContent(&payloads[position].Content)
 	}
-	return map[string]any{"rows": payloads, "total_count": totalCount, "freshness": freshness}, err
+	return map[string]any{"rows": payloads, "total_count": totalCount, "page_size": listingSize, "freshness": freshness}, err
 }

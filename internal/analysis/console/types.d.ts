@@ -29,6 +29,7 @@ interface Pivot {
 
 interface Listing<Row> {
   rows: Row[];
+  page_size: number;
   total_count: number;
   freshness: Freshness;
 }
@@ -49,6 +50,7 @@ interface Content {
 
 interface Payload extends Content, Occurrence {
   ran: boolean;
+  partial?: boolean;
 }
 
 interface Campaign extends Occurrence {

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"decoysplice/internal/analysis/index"
@@ -48,6 +49,9 @@ func WriteVisitBundle(ctx context.Context, output io.Writer, x *index.Catalog, i
 		return err
 	}
 	defer os.RemoveAll(a.sampleDirectory)
+	if err := a.noteIncomplete("visit.json", x.Update(ctx)); err != nil {
+		return err
+	}
 	batch := view.Batch{ReadsReports: true, Visit: func(session view.Session) error { return a.addSession(ctx, session) }}
 	err = x.ListSessions(ctx, filter, func(summary index.Summary) error {
 		a.page.Sessions = append(a.page.Sessions, summary)
@@ -57,6 +61,7 @@ func WriteVisitBundle(ctx context.Context, output io.Writer, x *index.Catalog, i
 		err = batch.Flush(ctx)
 	}
 	if err == nil {
+		a.noteLosses(x, openSession)
 		err = a.addSamples()
 	}
 	if err == nil {
@@ -86,9 +91,27 @@ func (a *visitArchive) noteIncomplete(name string, err error) error {
 	if !errors.Is(err, reader.ErrIncomplete) && !errors.Is(err, view.ErrNoRecord) {
 		return err
 	}
-	a.page.Warnings = append(a.page.Warnings, name+": "+err.Error())
+	if warning := name + ": " + err.Error(); !slices.Contains(a.page.Warnings, warning) {
+		a.page.Warnings = append(a.page.Warnings, warning)
+	}
 	a.incomplete = cmp.Or(a.incomplete, fmt.Errorf("%w: the bundle's visit.json lists what is missing from %s", reader.ErrIncomplete, name))
 	return nil
+}
+
+// noteLosses follows the reads. A loss can take whole connections and reports, which leaves no gap in the others.
+func (a *visitArchive) noteLosses(x *index.Catalog, openSession func(index.Summary) view.Session) {
+	const consequence = "connections, files or programs of the visit may be missing"
+	if len(a.page.Sessions) == 0 {
+		return
+	}
+	first := a.page.Sessions[0]
+	log := openSession(first).Log
+	if err := cmp.Or(log.CheckLoss(), x.CheckLoss()); err != nil {
+		a.page.Warnings = append(a.page.Warnings, consequence+": "+err.Error())
+	}
+	if log.HasAcceptedLossAfter(first.StartTime) {
+		a.page.Warnings = append(a.page.Warnings, consequence+": an operator has accepted a loss of records since its start")
+	}
 }
 
 func (a *visitArchive) addSession(ctx context.Context, session view.Session) error {

@@ -83,7 +83,7 @@ func (c *Catalog) ListCampaigns(ctx context.Context, filter Filter, listing List
 	q := c.startSearch(ctx, filter)
 	tallies := q.tallyCampaigns(filter, listing.NewSince)
 	sortCampaigns(tallies, listing)
-	campaigns = q.describeCampaigns(filter, applyLimit(tallies, listing.Limit))
+	campaigns = q.describeCampaigns(filter, selectPage(tallies, listing))
 	return campaigns, len(tallies), q.finish()
 }
 

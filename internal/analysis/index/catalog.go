@@ -23,6 +23,8 @@ type Catalog struct {
 	// Only one of local and cells is set.
 	local *Index
 	cells []*cellClient
+	// feedPrefixes holds the sessions that a filter of ReadFeed has named and an index has had.
+	feedPrefixes sync.Map
 }
 
 // inquiry runs the rounds of one method of a Catalog. It asks no cell again that has
@@ -129,10 +131,9 @@ func (c *Catalog) Follow(ctx context.Context) {
 	}
 	var group sync.WaitGroup
 	for _, cell := range c.cells {
-		single := Catalog{cells: []*cellClient{cell}}
 		group.Go(func() {
 			repeatUpdate(ctx, 4*PollInterval, func(ctx context.Context) error {
-				q := single.startInquiry(ctx)
+				q := &inquiry{ctx: ctx, cells: []*cellClient{cell}}
 				updateQuery.ask(q, true)
 				return q.finish()
 			})

@@ -61,36 +61,82 @@ func (p Position) divide(names []string) map[string]Position {
 	return parts
 }
 
-// GetPosition is Index.GetPosition for all indexes.
-func (c *Catalog) GetPosition(ctx context.Context) (Position, error) {
+// FindEndPosition returns the position after all that the indexes' logs have now. If the error wraps
+// reader.ErrIncomplete, the position is usable, and ReadFeed takes each missing end once it is known.
+func (c *Catalog) FindEndPosition(ctx context.Context) (Position, error) {
 	if c.local != nil {
-		return c.local.GetPosition(ctx)
+		return c.startInquiry(ctx).findEnd()
 	}
 	q, position := c.startInquiry(ctx), Position{Cells: map[string]Position{}}
 	var mutex sync.Mutex
 	q.askCells(func(cell *cellClient) error {
-		parts, err := positionQuery.askCell(ctx, cell, true)
+		end, err := (&inquiry{ctx: ctx, cells: []*cellClient{cell}}).findEnd()
 		mutex.Lock()
 		defer mutex.Unlock()
-		for _, part := range parts {
-			position.Cells[cell.name] = part
-		}
+		position.Cells[cell.name] = end
 		return err
 	})
 	return position, q.finish()
 }
 
+// findEnd needs an inquiry of one index.
+func (q *inquiry) findEnd() (Position, error) {
+	updateQuery.ask(q, true)
+	filesQuery.ask(q, true)
+	ends := positionQuery.ask(q, true)
+	if err := q.finish(); err != nil {
+		return Position{AwaitsEnd: true}, err
+	}
+	return ends[0], nil
+}
+
+// readFeed needs an inquiry of one index.
+func (q *inquiry) readFeed(filter Filter, position Position) (feedResponse, error) {
+	if position.AwaitsEnd {
+		end, err := q.findEnd()
+		return feedResponse{Next: end, IsLast: true}, err
+	}
+	responses := feedQuery.ask(q, feedRequest{Filter: filter, Position: position})
+	if err := q.finish(); err != nil {
+		return feedResponse{}, err
+	}
+	return responses[0], nil
+}
+
+// CountAwaitedEnds returns the number of indexes for which p has AwaitsEnd.
+func (p Position) CountAwaitedEnds() (count int) {
+	for _, part := range p.Cells {
+		count += part.CountAwaitedEnds()
+	}
+	if p.AwaitsEnd {
+		count++
+	}
+	return count
+}
+
+// startFeedSearch is startSearch, but a session that it has once found may expire.
+func (c *Catalog) startFeedSearch(ctx context.Context, filter Filter) *inquiry {
+	q := c.startInquiry(ctx)
+	for _, prefix := range filter.sessionPrefixes {
+		if _, wasFound := c.feedPrefixes.Load(prefix); wasFound {
+			continue
+		}
+		if updateQuery.ask(q, true); q.findByPrefix(prefix).ID != (record.SessionID{}) {
+			c.feedPrefixes.Store(prefix, nil)
+		}
+	}
+	return q
+}
+
 // ReadFeed is Index.ReadFeed for all indexes. While a cell fails, its position stays, and the others go on.
 func (c *Catalog) ReadFeed(ctx context.Context, filter Filter, position Position) (FeedPage, error) {
-	if len(filter.sessionPrefixes) > 0 {
-		_ = c.Update(ctx) // The feed's own update reports a failure.
-	}
-	q := c.startSearch(ctx, filter)
+	q := c.startFeedSearch(ctx, filter)
 	if q.err != nil {
 		return FeedPage{}, q.finish()
 	}
 	if c.local != nil {
-		return c.local.ReadFeed(ctx, filter, position.divide([]string{""})[""])
+		response, err := q.readFeed(filter, position.divide([]string{""})[""])
+		return FeedPage{Items: response.Items, Next: response.Next, IsLast: response.IsLast}, err
 	}
 	var names []string
 	for _, cell := range c.cells {
@@ -100,13 +146,14 @@ func (c *Catalog) ReadFeed(ctx context.Context, filter Filter, position Position
 	page := FeedPage{Next: Position{Cells: maps.Clone(parts)}, IsLast: true}
 	var mutex sync.Mutex
 	q.askCells(func(cell *cellClient) error {
-		responses, err := feedQuery.askCell(ctx, cell, feedRequest{Filter: filter, Position: parts[cell.name]})
+		response, err := (&inquiry{ctx: ctx, cells: []*cellClient{cell}}).readFeed(filter, parts[cell.name])
+		if err != nil {
+			return err
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		for _, response := range responses {
-			page.Items, page.Next.Cells[cell.name], page.IsLast = append(page.Items, response.Items...), response.Next, page.IsLast && response.IsLast
-		}
-		return err
+		page.Items, page.Next.Cells[cell.name], page.IsLast = append(page.Items, response.Items...), response.Next, page.IsLast && response.IsLast
+		return nil
 	})
 	if q.addError(c.checkCoverage()); q.err != nil || len(q.cells) == 0 {
 		return FeedPage{}, q.finish()

@@ -33,6 +33,8 @@ type Position struct {
 	Voids     voidHistory  `json:"voids,omitzero"`
 	Withheld  withheldLegs `json:"withheld,omitempty"`
 	Selection selection    `json:"selection,omitzero"`
+	// AwaitsEnd replaces all other fields until the cell first answers. Its end is then the position.
+	AwaitsEnd bool `json:"awaits_end,omitempty"`
 	// Cells replaces all other fields in the position of a Catalog of cells.
 	Cells map[string]Position `json:"cells,omitempty"`
 }

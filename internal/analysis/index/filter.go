@@ -30,6 +30,9 @@ type Filter struct {
 	criteria        url.Values
 	sessionPrefixes []string
 	requiresFiles   bool
+	// protocols holds the names that criteria select or exclude, and fileHashes the files that they select.
+	protocols  []string
+	fileHashes []fileHash
 	// Selected identifiers are at least startID, and below endID unless it is zero.
 	startID, endID          record.SessionID
 	conditions              []condition
@@ -85,7 +88,7 @@ var Criteria = []Criterion{
 	{"source", "from this `address` or CIDR prefix", matchAddress(termSource)},
 	{"target", "to this `address` or CIDR prefix", matchAddress(termTarget)},
 	{"port", "to this TCP `port`", matchPort},
-	{"protocol", "of the protocol with this `name`", matchText(termProtocol)},
+	{"protocol", "of the protocol with this `name`", matchProtocol},
 	{"user", "tried this user `name`", matchCredential(termUser)},
 	{"password", "tried this `password` or public key; with --user, in the same attempt", matchCredential(termPassword)},
 	{"command", "sent a command that contains this `text`, in any letter case", matchCommand},
@@ -196,6 +199,11 @@ func matchText(kind termKind) func(*Filter, string) error {
 	}
 }
 
+func matchProtocol(f *Filter, value string) error {
+	f.protocols = append(f.protocols, strings.ToLower(value))
+	return matchText(termProtocol)(f, value)
+}
+
 func matchChoice(choices map[string][]condition) func(*Filter, string) error {
 	return func(f *Filter, value string) error {
 		value = strings.ToLower(value)
@@ -238,11 +246,12 @@ func matchPort(f *Filter, value string) error {
 
 func matchHash(kind termKind) func(*Filter, string) error {
 	return func(f *Filter, value string) error {
-		if digest, err := hex.DecodeString(value); err != nil || len(digest) != sha256.Size {
+		digest, err := hex.DecodeString(value)
+		if err != nil || len(digest) != sha256.Size {
 			return errors.New("expected 64 hexadecimal digits")
 		}
 		f.addTerm(newFileTerm(kind, value))
-		f.usesUploads = true
+		f.usesUploads, f.fileHashes = true, append(f.fileHashes, fileHash(digest))
 		return nil
 	}
 }
@@ -265,13 +274,14 @@ var termQuery = defineLookup("term", func(t *transaction, required term) bool {
 
 // CheckProtocols returns an error if filter names a protocol that is neither in Protocols nor in an index.
 func (c *Catalog) CheckProtocols(ctx context.Context, filter Filter) error {
-	for _, current := range filter.conditions {
-		isNamed := func(known string) bool { return newTerm(termProtocol, strings.ToLower(known)) == current.first }
-		if termKind(current.first[0]) != termProtocol || slices.ContainsFunc(c.Protocols, isNamed) {
+	for _, name := range filter.protocols {
+		if slices.ContainsFunc(c.Protocols, func(known string) bool { return strings.ToLower(known) == name }) {
 			continue
 		}
-		if q := c.startInquiry(ctx); !slices.Contains(termQuery.ask(q, current.first), true) {
-			q.addError(fmt.Errorf("protocol %.80q: expected one of %s", current.first[1:], strings.Join(c.Protocols, ", ")))
+		q := c.startInquiry(ctx)
+		// An incomplete index may have the protocol, and the search itself reports that.
+		if updateQuery.ask(q, true); !slices.Contains(termQuery.ask(q, newTerm(termProtocol, name)), true) && len(q.gaps) == 0 {
+			q.addError(fmt.Errorf("protocol %.80q: expected one of %s", name, strings.Join(c.Protocols, ", ")))
 			return q.finish()
 		}
 	}

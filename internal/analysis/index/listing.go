@@ -25,8 +25,8 @@ type Listing struct {
 	// NewSince, unless zero, omits those that the index has seen before that time.
 	NewSince time.Time
 	Order    Order
-	// Limit is the greatest number of results, or 0 for all.
-	Limit int
+	// Offset is the number of results that are skipped, and Limit the greatest number after those, or 0 for all.
+	Offset, Limit int
 }
 
 // Occurrence says how often and when a campaign or a payload was seen.
@@ -60,6 +60,10 @@ func (l Listing) compareCounts(a, b int) int {
 		return b - a
 	}
 	return 0
+}
+
+func selectPage[Element any](sorted []Element, listing Listing) []Element {
+	return applyLimit(sorted[min(len(sorted), listing.Offset):], listing.Limit)
 }
 
 func applyLimit[Element any](sorted []Element, limit int) []Element {

@@ -114,11 +114,14 @@ var firstTimesQuery = defineLookup("first times", func(t *transaction, hashes []
 })
 
 // ListPayloads returns the files of the sessions that filter selects, and their number without listing.Limit.
+// If filter names files, the result has only those.
 func (c *Catalog) ListPayloads(ctx context.Context, filter Filter, listing Listing) (payloads []Payload, totalCount int, err error) {
 	q, merged := c.startSearch(ctx, filter), payloadTallies{}
 	for _, part := range payloadsQuery.ask(q, filter) {
 		for hash, tally := range part {
-			merged.addUses(hash, tally.SessionCount, tally.Last)
+			if len(filter.fileHashes) == 0 || slices.Contains(filter.fileHashes, hash) {
+				merged.addUses(hash, tally.SessionCount, tally.Last)
+			}
 		}
 	}
 	tallies := q.selectNewPayloads(merged, listing.NewSince)
@@ -128,7 +131,7 @@ func (c *Catalog) ListPayloads(ctx context.Context, filter Filter, listing Listi
 		}
 		return bytes.Compare(a.hash[:], b.hash[:])
 	})
-	listed, request := applyLimit(tallies, listing.Limit), contentsRequest{ChecksRuns: true}
+	listed, request := selectPage(tallies, listing), contentsRequest{ChecksRuns: true}
 	for _, tally := range listed {
 		request.Hashes = append(request.Hashes, formatHash(tally.hash))
 	}

@@ -16,6 +16,9 @@ const listPageSize = 2 * blockSize
 // ErrNotFound reports a session that is not in the index.
 var ErrNotFound = errors.New("no such session")
 
+// ErrUnavailable reports a session that only an index which has not answered can have.
+var ErrUnavailable = errors.New("the index is unavailable")
+
 // ErrAmbiguous reports a prefix of several sessions.
 var ErrAmbiguous = errors.New("ambiguous")
 
@@ -181,6 +184,9 @@ func (c *Catalog) FindSession(ctx context.Context, prefix string) (Summary, erro
 	if summary.ID.String() == strings.ToLower(prefix) && summary.LastSequence > 0 {
 		return summary, nil // No missing cell can change that.
 	}
+	if summary.ID == (record.SessionID{}) {
+		q.addError(fmt.Errorf("%w, so session %s is not known", ErrUnavailable, prefix)) // Any earlier error stays.
+	}
 	return summary, q.finish()
 }
 
@@ -211,12 +217,15 @@ func (t *transaction) listByPrefix(prefix string) (matches []Summary) {
 
 var prefixQuery = defineLookup("prefix", (*transaction).listByPrefix)
 
+// findByPrefix returns the zero Summary without an error if a missing index may have the session.
 func (q *inquiry) findByPrefix(prefix string) Summary {
 	_, _, err := parsePrefix(prefix)
 	q.addError(err)
 	switch matches := mergeSummaries(prefixQuery.ask(q, prefix)); len(matches) {
 	case 0:
-		q.addError(fmt.Errorf("%w: %s", ErrNotFound, prefix))
+		if len(q.gaps) == 0 {
+			q.addError(fmt.Errorf("%w: %s", ErrNotFound, prefix))
+		}
 	case 1:
 		return matches[0]
 	default:

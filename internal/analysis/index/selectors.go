@@ -43,6 +43,7 @@ func (f Filter) withTerm(required term) Filter {
 // matchExclusion takes NAME=VALUE, in which NAME is that of another criterion.
 func matchExclusion(f *Filter, pair string) error {
 	name, value, _ := strings.Cut(pair, "=")
+	name = strings.TrimSpace(name)
 	isNamed := func(criterion Criterion) bool { return criterion.Name == name }
 	if !slices.ContainsFunc(Criteria, isNamed) || slices.Contains([]string{"since", "until", ExclusionName}, name) {
 		return errors.New("expected FILTER=VALUE, such as source=192.0.2.0/24, with any filter but since, until and exclude")
@@ -52,6 +53,7 @@ func matchExclusion(f *Filter, pair string) error {
 		err = errors.New("expected a value after =")
 	}
 	f.usesUploads, f.sessionPrefixes = f.usesUploads || excluded.usesUploads, append(f.sessionPrefixes, excluded.sessionPrefixes...)
+	f.protocols = append(f.protocols, excluded.protocols...)
 	f.selectors = append(f.selectors, selector{isFixed: !excluded.needsSelection(), bind: func(t *transaction) memberFinder {
 		m := newMatcher(t, excluded)
 		return func(block int64, candidates *memberSet) memberSet {

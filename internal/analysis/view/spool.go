@@ -17,6 +17,7 @@ import (
 // Log is the part of a reader.Reader that a Session uses.
 type Log interface {
 	Read(ctx context.Context, filter record.Filter, visit func(reader.Entry) error) error
+	CheckLoss() error
 	HasAcceptedLossAfter(recordTime time.Time) bool
 }
 

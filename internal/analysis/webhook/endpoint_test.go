@@ -37,7 +37,7 @@ func TestHeadersAreSentWithTheEventsOfTheNamedRules(t *testing.T) {
 		"rule=download":  "[{escalation download } {url  http://a/b}]",
 		"rule-regex=^s.": "[{alert secret } {tag survey } {url  http://a/b}]",
 	} {
-		sender, err := Open(server.URL+"\r\n\r\nAuthorization: Splunk a:b\r\n", filepath.Join(t.TempDir(), "checkpoint"), index.Position{})
+		sender, err := Open(server.URL+"\r\n\r\nAuthorization: Splunk a:b\r\n", filepath.Join(t.TempDir(), "checkpoint"), findLogStart)
 		testenv.RequireNoError(t, err)
 		values, _ := url.ParseQuery(query)
 		sender.Filter, err = index.ParseFilter(values)

@@ -12,8 +12,8 @@ import (
 	"decoysplice/internal/capture/record"
 )
 
-// These sizes keep a request within the limits of common receivers.
-const maxCommandSize, maxURLSize = 2048, 8192
+// maxTextSize bounds a command or URL, which keeps a request within the limits of common receivers.
+const maxTextSize = 8192
 
 // notification is one element of a request's "events".
 type notification struct {
@@ -44,7 +44,7 @@ func newRuleNotification(item index.FeedItem, notificationType, rule, command st
 	if item.Epoch > 0 { // A takeover reuses the sequence numbers of the records that it voids.
 		created.ID += fmt.Sprintf("-%d", item.Epoch)
 	}
-	created.Rule, created.Command = rule, command[:min(len(command), maxCommandSize)]
+	created.Rule, created.Command, created.IsTruncated = rule, command[:min(len(command), maxTextSize)], len(command) > maxTextSize
 	return created
 }
 
@@ -55,7 +55,7 @@ func newRetraction(escalation notification) notification {
 
 func newDownload(item index.FeedItem, url string, hash uint64) notification {
 	created := newNotification(item, "url", fmt.Sprintf("url-%016x", hash))
-	created.URL, created.IsTruncated = url[:min(len(url), maxURLSize)], len(url) > maxURLSize
+	created.URL, created.IsTruncated = url[:min(len(url), maxTextSize)], len(url) > maxTextSize
 	return created
 }
 

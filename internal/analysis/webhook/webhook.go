@@ -21,6 +21,7 @@ import (
 	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/analysis/sanitize"
 	"decoysplice/internal/base/atomicfile"
+	"decoysplice/internal/base/exactjson"
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/protocol/event"
 )
@@ -57,9 +58,9 @@ type Sender struct {
 	isSent         map[uint64]bool
 }
 
-// Open resumes from the file at checkpointPath, or else starts at position.
+// Open resumes from the file at checkpointPath, or else starts at the result of findStart.
 // destination is a URL, followed by a line NAME: VALUE for each header.
-func Open(destination, checkpointPath string, position index.Position) (*Sender, error) {
+func Open(destination, checkpointPath string, findStart func() (index.Position, error)) (*Sender, error) {
 	parsed, err := parseEndpoint(destination)
 	if err != nil {
 		return nil, err
@@ -67,6 +68,10 @@ func Open(destination, checkpointPath string, position index.Position) (*Sender,
 	s := &Sender{endpoint: parsed, checkpointPath: checkpointPath, isSent: make(map[uint64]bool)}
 	encoded, err := os.ReadFile(checkpointPath)
 	if errors.Is(err, fs.ErrNotExist) {
+		position, err := findStart()
+		if err != nil {
+			return nil, err
+		}
 		return s, s.saveCheckpoint(position)
 	}
 	if err := cmp.Or(err, json.Unmarshal(encoded, &s.checkpoint)); err != nil {
@@ -113,7 +118,7 @@ func (s *Sender) SendPage(ctx context.Context, page index.FeedPage) error {
 			}
 		}
 	}
-	if len(notifications) == 0 {
+	if len(notifications) == 0 && page.Next.CountAwaitedEnds() == s.checkpoint.Position.CountAwaitedEnds() {
 		return nil
 	}
 	for batch := range slices.Chunk(notifications, maxBatchSize) {
@@ -136,6 +141,7 @@ func (s *Sender) describeRuleEvent(item index.FeedItem, details event.Event) []n
 		} else if details.Outcome == event.RuleTagged && s.Filter.HasRuleCriteria() {
 			created = newRuleNotification(item, "tag", details.Rule, details.Command)
 		}
+		created.IsTruncated = created.IsTruncated || details.IsTruncated
 	}
 	if created.Type == "" || !s.Filter.AcceptsRule(created.Rule) {
 		return nil
@@ -163,7 +169,8 @@ func (s *Sender) saveCheckpoint(position index.Position) error {
 
 func (s *Sender) deliverBatch(ctx context.Context, batch []notification) error {
 	var body bytes.Buffer
-	if err := sanitize.WriteJSON(&body, map[string]any{"text": formatText(batch), "events": batch}); err != nil {
+	events, err := exactjson.Marshal(batch)
+	if err := cmp.Or(err, sanitize.WriteDisplayJSON(&body, map[string]any{"text": formatText(batch), "events": json.RawMessage(events)})); err != nil {
 		return err
 	}
 	for delay := minRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {

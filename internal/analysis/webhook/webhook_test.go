@@ -2,11 +2,13 @@ package webhook
 
 import (
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,7 +29,7 @@ func sendItems(t *testing.T, checkpointPath string, items []index.FeedItem) []no
 		requests <- body.Events
 	}))
 	defer server.Close()
-	sender, err := Open(server.URL, checkpointPath, index.Position{})
+	sender, err := Open(server.URL, checkpointPath, findLogStart)
 	testenv.RequireNoError(t, err)
 	testenv.RequireNoError(t, sender.SendPage(t.Context(), index.FeedPage{Items: items}))
 	return <-requests
@@ -64,5 +66,43 @@ func TestEscalationIsRetractedByTheIDThatAnEarlierReleaseSent(t *testing.T) {
 		checkRetractedIDs(legacyPath, earlierTime, legacyID+"-1", legacyID)
 		checkRetractedIDs(legacyPath, time.Now().Add(time.Minute), legacyID+"-1")
 		checkRetractedIDs(newPath, earlierTime, legacyID+"-1")
+	}
+}
+
+func findLogStart() (index.Position, error) { return index.Position{}, nil }
+
+func TestCutCommandsAreMarked(t *testing.T) {
+	var items []index.FeedItem
+	for _, details := range []event.Event{
+		event.HandoffBegin{Command: strings.Repeat("a", maxTextSize)}, event.HandoffBegin{Command: strings.Repeat("a", maxTextSize+1)},
+		event.RuleMatch{Outcome: event.RuleAlerted, Command: strings.Repeat("a", maxTextSize), IsTruncated: true},
+	} {
+		items = append(items, index.FeedItem{Session: &index.Summary{}, Activity: index.Activity{Event: details}})
+	}
+	for position, sent := range sendItems(t, filepath.Join(t.TempDir(), "checkpoint"), items) {
+		if len(sent.Command) != 8192 || sent.IsTruncated != (position > 0) {
+			t.Errorf("event %d has %d bytes and truncated=%t", position, len(sent.Command), sent.IsTruncated)
+		}
+	}
+}
+
+func TestTextIsEscapedOnce(t *testing.T) {
+	bodies := make(chan []byte, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body) // A truncated body fails the test.
+		bodies <- body
+	}))
+	defer server.Close()
+	sender, err := Open(server.URL, filepath.Join(t.TempDir(), "checkpoint"), findLogStart)
+	testenv.RequireNoError(t, err)
+	item := index.FeedItem{Session: &index.Summary{}, Activity: index.Activity{Event: event.HandoffBegin{Command: "a\x1b\xff"}}}
+	testenv.RequireNoError(t, sender.SendPage(t.Context(), index.FeedPage{Items: []index.FeedItem{item}}))
+	var body struct {
+		Text   string
+		Events []notification
+	}
+	testenv.RequireNoError(t, json.Unmarshal(<-bodies, &body))
+	if !strings.HasSuffix(body.Text, "`a‹\\x1b›‹\\xff›`") || body.Events[0].Command != "a\x1b‹\\xff›" {
+		t.Errorf("the request is %+v", body)
 	}
 }

@@ -1,5 +1,5 @@
 import { fetchJson, isCurrent, refreshUntilFinal } from "./api.js";
-import { createBadge, createDiff, createElement, createFreshnessNotices, createHeading, createNotice, createPeriodLinks, updateChildren } from "./dom.js";
+import { createBadge, createDiff, createElement, createFreshnessNotices, createHeading, createNotice, createPeriodLinks, createTimestamp, updateChildren } from "./dom.js";
 import { formatTime } from "./format.js";
 
 /** @param {AbortGroup} group @param {number} totalCount */
@@ -38,4 +38,5 @@ export async function showAborts({ root, query, signal }) {
       !totalCount && isCurrent(freshness) ? createElement("p", { class: "card empty" }, "No handoff was aborted in this period.") : "");
     return isCurrent(freshness);
   }, (error) => updateChildren(notices, createNotice(error)));
+  root.append(createTimestamp());
 }

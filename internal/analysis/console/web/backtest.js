@@ -34,7 +34,7 @@ function createResults(results, sessionCount) {
 /** @param {Route} route */
 export async function showBacktest({ root, query, signal }) {
   const editor = createElement("textarea", { name: "rules", rows: 12, spellcheck: "false" });
-  editor.value = sessionStorage.getItem("rules") ?? exampleRules;
+  editor.value = history.state?.rules ?? sessionStorage.getItem("rules") ?? exampleRules;
   editor.addEventListener("input", () => sessionStorage.setItem("rules", editor.value));
   const filters = createFilterForm("backtest", query);
   filters.querySelector(".primary")?.remove();
@@ -45,8 +45,17 @@ export async function showBacktest({ root, query, signal }) {
     if (results) updateChildren(content, ...createResults(results, done_count));
     else updateChildren(content, createElement("span", { role: "status" }, `${done_count} of ${total_count} sessions tested`), createElement("progress", { value: done_count, max: total_count }));
   };
-  const button = createActionButton("Run the backtest", () =>
-    postForLines(`backtest?${filters.readCriteria()}`, editor.value, signal, showLine).catch((error) => updateChildren(content, createNotice(error))));
+  // The entry of the browser's history keeps the last run, for the way back from an example.
+  const runBacktest = async () => {
+    const [criteria, rules] = [filters.readCriteria(), editor.value];
+    history.replaceState(null, "", `#/backtest?${criteria}`);
+    await postForLines(`backtest?${criteria}`, rules, signal, (/** @type {BacktestLine} */ line) => {
+      showLine(line);
+      if (line.results) history.replaceState({ rules, line }, "");
+    });
+  };
+  if (history.state?.line) showLine(history.state.line);
+  const button = createActionButton("Run the backtest", () => runBacktest().catch((error) => updateChildren(content, createNotice(error))));
   button.className = "primary";
   root.append(createHeading("Backtest"),
     createElement("p", { class: "muted" }, "Applies a whole rules file to the matching sessions. The running rules stay as they are."),

@@ -1,5 +1,7 @@
 // Strings become text nodes and are never parsed as HTML. No other module creates elements.
 
+import { formatTime } from "./format.js";
+
 /** @typedef {Node | string} Child */
 
 /**
@@ -47,6 +49,11 @@ export function createNotice(problem) {
 /** @param {Freshness} freshness */
 export function createFreshnessNotices({ failure, warning }) {
   return [createNotice(failure), warning ? createElement("p", { class: "lag", role: "status" }, warning) : ""];
+}
+
+/** Dates a result that is no longer refreshed. */
+export function createTimestamp() {
+  return createElement("p", { class: "muted timestamp" }, `As of ${formatTime(Date.now())} UTC.`);
 }
 
 /**

@@ -42,7 +42,7 @@ const commonNames = ["command", "source", "user", "since", "has-commands", "type
  * @param {URLSearchParams} query
  */
 export function copyCriteria(query) {
-  return new URLSearchParams([...query].filter(([name]) => name !== "after"));
+  return new URLSearchParams([...query].filter(([name]) => name !== "after" && name !== "offset"));
 }
 
 /** @param {string} view @param {[string, string][]} criteria @param {[string, string]} criterion */
@@ -68,7 +68,7 @@ export function createFilterForm(view, query, ownFields = []) {
       ? createElement("select", { name }, ...["", ...choices].map((value) => createElement("option", { value }, value || emptyLabel)))
       : createElement("input", { name, placeholder: hint, autocomplete: "off", spellcheck: "false" });
     const first = criteria.find(([key]) => key === name);
-    control.value = first?.[1].trim() ?? "";
+    control.value = first?.[1] ?? "";
     if (control.value && control.value === first?.[1]) chips = chips.filter((criterion) => criterion !== first);
     else control.value = "";
     const isShown = control.value || commonNames.includes(name) || ownFields.some((field) => field.name === name);
@@ -82,7 +82,8 @@ export function createFilterForm(view, query, ownFields = []) {
   });
   form.append(createElement("button", { class: "primary" }, "Search"), expander);
   if (chips.length) form.append(createElement("div", { class: "badges" }, ...chips.map((criterion) => createChip(view, criteria, criterion))));
-  const readCriteria = () => new URLSearchParams([...controls.map(({ name, value }) => [name, value.trim()]).filter(([, value]) => value), ...chips]);
+  // The server trims the values in which white space does not count.
+  const readCriteria = () => new URLSearchParams([...controls.map(({ name, value }) => [name, value]).filter(([, value]) => value), ...chips]);
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     history.pushState(null, "", `#/${view}?${readCriteria()}`);

@@ -15,10 +15,11 @@ function followHealth(banner, signal) {
   }, () => updateChildren(banner, createServiceBanner({ service: { state: "unknown", headline: "The state is unknown, and the lists are old" } })));
 }
 
-/** @param {string} title @param {string} address @param {number} totalCount @param {HTMLElement} list */
-function createSection(title, address, totalCount, list) {
-  const link = createElement("a", { href: `#/${address}` }, totalCount ? `All ${totalCount.toLocaleString("en")} →` : "");
-  return [createElement("div", { class: "heading" }, createElement("h2", {}, title), link), totalCount ? list : createElement("p", { class: "card muted" }, "None in this period.")];
+/** @param {string} title @param {string} address @param {{total_count: number, freshness: Freshness}} result @param {HTMLElement} list */
+function createSection(title, address, { total_count, freshness }, list) {
+  const [scope, absence] = isCurrent(freshness) ? ["All", "None in this period."] : ["At least", "Not known yet."];
+  const link = createElement("a", { href: `#/${address}` }, total_count ? `${scope} ${total_count.toLocaleString("en")} →` : "");
+  return [createElement("div", { class: "heading" }, createElement("h2", {}, title), link), total_count ? list : createElement("p", { class: "card muted" }, absence)];
 }
 
 /** @param {Route} route */
@@ -34,12 +35,13 @@ export async function showNovelties(route) {
   await Promise.all([followHealth(banner, signal), refreshUntilFinal(signal, async () => {
     /** @type {[Listing<Campaign>, SearchResult, Listing<Payload>]} */
     const [campaigns, people, payloads] = await Promise.all([fetchJson(campaignsAddress, signal), fetchJson(peopleAddress, signal), fetchJson(payloadsAddress, signal)]);
-    updateChildren(notices, ...createFreshnessNotices(campaigns.freshness));
-    if (!isCurrent(campaigns.freshness) && !campaigns.total_count) return false;
+    const results = [campaigns, people, payloads];
+    updateChildren(notices, ...createFreshnessNotices(Object.assign({}, ...results.map(({ freshness }) => freshness))));
+    if (results.every(({ total_count, freshness }) => !total_count && !isCurrent(freshness))) return false;
     updateChildren(content,
-      ...createSection("New campaigns, rarest first", campaignsAddress, campaigns.total_count, createCampaignList(campaigns.rows.slice(0, maxRowCount), unfiltered)),
-      ...createSection("Likely people", peopleAddress, people.total_count, createSessionTable(people.sessions.slice(0, maxRowCount))),
-      ...createSection("New payloads", payloadsAddress, payloads.total_count, createPayloadTable(payloads.rows.slice(0, maxRowCount), unfiltered, actionNotices)));
+      ...createSection("New campaigns, rarest first", campaignsAddress, campaigns, createCampaignList(campaigns.rows.slice(0, maxRowCount), unfiltered)),
+      ...createSection("Likely people", peopleAddress, people, createSessionTable(people.sessions.slice(0, maxRowCount))),
+      ...createSection("New payloads", payloadsAddress, payloads, createPayloadTable(payloads.rows.slice(0, maxRowCount), unfiltered, actionNotices)));
     return false;
   }, (error) => updateChildren(notices, createNotice(error)))]);
 }

@@ -1,7 +1,7 @@
 import { downloadFile } from "./api.js";
 import { createActionButton, createBadge, createElement, createNotice, createTable } from "./dom.js";
 import { formatSize, formatTime } from "./format.js";
-import { createSessionsAddress, showListing } from "./listing.js";
+import { createNarrowedAddress, showListing } from "./listing.js";
 
 /** @param {Payload[]} payloads @param {Route} route @param {HTMLElement} notices It receives the failure of a download. */
 export function createPayloadTable(payloads, { query, signal }, notices) {
@@ -12,8 +12,9 @@ export function createPayloadTable(payloads, { query, signal }, notices) {
     return [
       formatTime(payload.first_time),
       createElement("a", { href: `#/sessions/${example}` }, createElement("code", { title: payload.name }, payload.name)),
-      payload.type, formatSize(payload.size), payload.ran ? createBadge("ran") : "",
-      createElement("a", { href: createSessionsAddress(query, "file-hash", sha256) }, payload.session_count.toLocaleString("en")),
+      payload.type, createElement("span", {}, formatSize(payload.size), ...payload.partial ? [" ", createBadge("aborted", "partial")] : []),
+      payload.ran ? createBadge("ran") : "",
+      createElement("a", { href: createNarrowedAddress("sessions", query, { "file-hash": sha256 }) }, payload.session_count.toLocaleString("en")),
       createElement("code", { title: sha256 }, sha256.slice(0, 16)),
       createActionButton("Download", download, sha256 + example),
     ];

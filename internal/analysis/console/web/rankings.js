@@ -1,5 +1,5 @@
 import { fetchJson, isCurrent, refreshUntilFinal } from "./api.js";
-import { createElement, createFreshnessNotices, createHeading, createNotice, updateChildren } from "./dom.js";
+import { createElement, createFreshnessNotices, createHeading, createNotice, createTimestamp, updateChildren } from "./dom.js";
 import { copyCriteria, createFilterForm } from "./filters.js";
 import { formatNumber } from "./format.js";
 
@@ -53,4 +53,5 @@ export async function showRankings({ root, query, signal }) {
     grid.remove();
     throw error;
   });
+  root.append(createTimestamp());
 }

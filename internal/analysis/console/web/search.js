@@ -1,5 +1,5 @@
 import { fetchJson, isCurrent, refreshUntilFinal } from "./api.js";
-import { createBadge, createElement, createFreshnessNotices, createHeading, createNotice, createTable, updateChildren } from "./dom.js";
+import { createBadge, createElement, createFreshnessNotices, createHeading, createNotice, createTable, createTimestamp, updateChildren } from "./dom.js";
 import { copyCriteria, createFilterForm } from "./filters.js";
 import { formatDuration, formatTime, formatUser, removePort } from "./format.js";
 
@@ -52,4 +52,5 @@ export async function showSearch({ root, query, signal }) {
     updateChildren(content, ...createResults(criteria, result));
     return isCurrent(result.freshness) && query.get("state") !== "open" && result.sessions.every(({ end_time }) => end_time);
   }, (error) => updateChildren(notices, createNotice(error)));
+  root.append(createTimestamp());
 }
