@@ -24,15 +24,8 @@ func (c *clusterClient) waitForAddedOwners(command *cobra.Command, previous *con
 	for index, name := range pendingNames {
 		node, _ := c.deployment.FindNode(name)
 		checks.Go(func() error {
-			for running := true; running; running = sleep.For(ctx, clusterPollInterval) {
-				count, err := (monitorClient{node: node, credentials: c.credentials}).sumGauges(ctx, "visit_owner_recovering")
-				if err != nil {
-					break // A node may start after the change.
-				}
-				if count == 0 {
-					pendingNames[index] = ""
-					break
-				}
+			if (monitorClient{node: node, credentials: c.credentials}).waitForRecovery(ctx) {
+				pendingNames[index] = ""
 			}
 			return nil
 		})
@@ -40,5 +33,15 @@ func (c *clusterClient) waitForAddedOwners(command *cobra.Command, previous *con
 	_ = checks.Wait() // No goroutine returns an error.
 	if pendingNames = slices.DeleteFunc(pendingNames, func(name string) bool { return name == "" }); len(pendingNames) > 0 {
 		command.PrintErrf("Before you stop an owner of visits, wait until visit_owner_recovering is 0 on the new ones: %s.\n", strings.Join(pendingNames, ", "))
+	}
+}
+
+// waitForRecovery does not wait for a node that is down, which may start after the change.
+func (c monitorClient) waitForRecovery(ctx context.Context) (isRecovered bool) {
+	for {
+		count, err := c.sumGauges(ctx, "visit_owner_recovering")
+		if err != nil || count == 0 || !sleep.For(ctx, clusterPollInterval) {
+			return err == nil && count == 0
+		}
 	}
 }

@@ -26,9 +26,9 @@ func TestBacktestFindsCausesThatTheRecordedRulesHid(t *testing.T) {
 		{Steps: []map[string]any{{"exec": "chmod +x /tmp"}, {"exec": "id"}}},
 	})
 	for rules, expected := range map[string]string{
-		"version: 1\n":                              "map[background job:1 unsupported input:1]",
+		"version: 1\n": "map[background job:1 unsupported input:1]",
 		"version: 1\nescalate_unsupported: false\n": "map[background job:1]",
-		recordedRules:                               "map[chmod:2]",
+		recordedRules: "map[chmod:2]",
 	} {
 		path, counts := filepath.Join(t.TempDir(), "rules.yaml"), map[string]int{}
 		testenv.RequireNoError(t, os.WriteFile(path, []byte(rules), 0o644))

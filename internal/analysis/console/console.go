@@ -97,11 +97,12 @@ type requestError struct{ error }
 
 func writeError(response http.ResponseWriter, err error) {
 	status := http.StatusInternalServerError
-	if errors.Is(err, index.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case errors.Is(err, index.ErrNotFound) || errors.Is(err, fs.ErrNotExist):
 		status = http.StatusNotFound
-	} else if errors.Is(err, index.ErrUnavailable) {
+	case errors.Is(err, index.ErrUnavailable):
 		status = http.StatusServiceUnavailable
-	} else if errors.As(err, &requestError{}) || errors.Is(err, index.ErrAmbiguous) || errors.Is(err, index.ErrNoGeography) {
+	case errors.As(err, &requestError{}) || errors.Is(err, index.ErrAmbiguous) || errors.Is(err, index.ErrNoGeography):
 		status = http.StatusBadRequest
 	}
 	http.Error(response, sanitize.EscapeLines(err.Error()), status)
