@@ -2,7 +2,6 @@ package index
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -75,7 +74,7 @@ func (x *Index) readChunk(ctx context.Context, cursor *reader.Cursor, scope reco
 	var result chunk
 	var size int
 	err := x.log.ReadTail(ctx, cursor, newActivityFilter(scope), func(records []record.Record) error {
-		if size >= maxChunkSize {
+		if size >= x.chunkSize {
 			return errChunkFull
 		}
 		for _, entry := range records {
@@ -94,20 +93,6 @@ func (x *Index) readChunk(ctx context.Context, cursor *reader.Cursor, scope reco
 		return result, err
 	}
 	return result, nil
-}
-
-// readProcessed returns the events and commands of the sessions ids that are in cursor.
-func (x *Index) readProcessed(ctx context.Context, cursor reader.Cursor, ids []record.SessionID) (activities []Activity, err error) {
-	for group := range slices.Chunk(slices.SortedFunc(slices.Values(ids), record.SessionID.Compare), maxScopeSize) {
-		err = cmp.Or(err, x.log.ReadProcessed(ctx, cursor, newActivityFilter(record.Scope{Members: group}), func(records []record.Record) {
-			for _, entry := range records {
-				if activity, ok := decodeActivity(entry); ok {
-					activities = append(activities, activity)
-				}
-			}
-		}))
-	}
-	return activities, err
 }
 
 func newActivityFilter(scope record.Scope) record.Filter {

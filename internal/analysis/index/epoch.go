@@ -1,8 +1,11 @@
 package index
 
 import (
+	"maps"
 	"slices"
+	"time"
 
+	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol/event"
 )
 
@@ -43,35 +46,45 @@ func (s *sessionState) addEpochs(activities []Activity) (mayVoid bool) {
 	return mayVoid
 }
 
-// resetSession undoes processed, which holds all activities that the session has received.
-func (t *transaction) resetSession(state *sessionState, processed []Activity, counters counterBuffer) {
-	counters.countHandoff(state, -1)
-	terms := map[term]bool{newTerm(termClosed, ""): true, newTerm(termHasCommands, ""): true}
-	for _, activity := range processed {
-		if state.isVoid(activity) {
-			continue
+// resetSessions undoes all activities that the sessions in added have received. Their states keep
+// only the epochs and the promotions, with those in added.
+func (t *transaction) resetSessions(added map[record.SessionID][]Activity, counters counterBuffer) {
+	previousStates, nextStates := map[record.SessionID]sessionState{}, map[record.SessionID]*sessionState{}
+	for id, activities := range added {
+		t.updateSession(id, time.Time{}, func(state *sessionState) {
+			counters.countHandoff(state, -1)
+			t.removeTerm(state.number, newTerm(termClosed, ""))
+			t.removeTerm(state.number, newTerm(termHasCommands, ""))
+			t.executeQuery(`DELETE FROM aborts WHERE id = ?`, id[:])
+			previous := *state
+			*state, previousStates[id], nextStates[id] = newSessionState(id), previous, state
+			state.number, state.EpochStarts, state.Legs.Promoted = previous.number, maps.Clone(previous.EpochStarts), slices.Clone(previous.Legs.Promoted)
+			state.addEpochs(activities)
+			state.Legs.addPromotions(activities)
+		})
+	}
+	t.checkError(t.scanProcessed(slices.Collect(maps.Keys(added)), func(processed []Activity) {
+		for id, activities := range groupBySession(processed) {
+			if previous, isReset := previousStates[id]; isReset {
+				t.undoActivities(nextStates[id], slices.DeleteFunc(activities, previous.isVoid), counters)
+			}
 		}
+	}))
+}
+
+// undoActivities takes applied activities, and the state in which they are applied again.
+func (t *transaction) undoActivities(state *sessionState, activities []Activity, counters counterBuffer) {
+	terms := map[term]bool{}
+	for _, activity := range activities {
 		counters.countActivity(activity, -1)
 		for _, gained := range append(new(sessionState).applyEvent(activity), new(sessionState).applyPivots(activity, func(string) {})...) {
 			terms[gained] = true
+		}
+		if activity.Event == nil && state.isVoid(activity) {
+			t.removeCommand(state.number, normalizeCommand(activity.Command))
 		}
 	}
 	for removed := range terms {
 		t.removeTerm(state.number, removed)
 	}
-	t.executeQuery(`DELETE FROM aborts WHERE id = ?`, state.ID[:])
-	number := state.number
-	*state = newSessionState(state.ID)
-	state.number = number
-}
-
-// dropVoid returns the valid members of activities. If isReset is true, the others may have been applied.
-func (t *transaction) dropVoid(state *sessionState, activities []Activity, isReset bool) []Activity {
-	return slices.DeleteFunc(activities, func(activity Activity) bool {
-		isVoid := state.isVoid(activity)
-		if isVoid && isReset && activity.Event == nil {
-			t.removeCommand(state.number, normalizeCommand(activity.Command))
-		}
-		return isVoid
-	})
 }

@@ -133,7 +133,13 @@ func (x *Index) ReadFeed(ctx context.Context, filter Filter, position Position) 
 		}
 	})
 	if err == nil && len(newIDs) > 0 {
-		newIDs, err = x.addEarlierItems(ctx, &page, filter, position, newIDs)
+		newIDs, err = x.dropSettledMatches(ctx, filter, position, page.Next, newIDs)
+	}
+	if err == nil && len(newIDs) > 0 {
+		if isPartial, err := x.addEarlierItems(ctx, &page, position, newIDs); isPartial || err != nil {
+			page.Items = dropInternal(page.Items)
+			return page, err
+		}
 	}
 	if err == nil {
 		err = x.addReleasedReports(ctx, &page, filter, position, released, newIDs)
@@ -144,6 +150,7 @@ func (x *Index) ReadFeed(ctx context.Context, filter Filter, position Position) 
 	if err == nil {
 		err = x.addRetractions(ctx, &page, filter, position, current.activities)
 	}
+	newIDs = slices.DeleteFunc(newIDs, func(id record.SessionID) bool { return position.Selection.Cutoffs[id] != 0 })
 	page.Items = dropInternal(dropRetractions(page.Next.Withheld.dropWithheld(page.Items), newIDs))
 	slices.SortStableFunc(page.Items, func(a, b FeedItem) int { return a.Time.Compare(b.Time) })
 	return page, err

@@ -78,6 +78,8 @@ type Index struct {
 	// stripeSlots holds a token for each running stripe.
 	stripeSlots   chan struct{}
 	minStripeSize int
+	// chunkSize is maxChunkSize outside of tests.
+	chunkSize int
 
 	geographyMutex sync.Mutex
 	geography      *geography.Database
@@ -98,7 +100,7 @@ type Freshness struct {
 
 // Open opens the index of log in directory, and creates it if necessary.
 func Open(directory string, log *reader.Reader) (*Index, error) {
-	x := &Index{log: log, directory: directory, readoptionChecks: rate.Sometimes{Interval: readoptionCheckInterval}}
+	x := &Index{log: log, directory: directory, chunkSize: maxChunkSize, readoptionChecks: rate.Sometimes{Interval: readoptionCheckInterval}}
 	x.Catalog, x.stripeSlots, x.minStripeSize = &Catalog{local: x}, make(chan struct{}, getStripeLimit()), minStripeSize
 	x.freshness.Store(&Freshness{})
 	x.filesTime.Store(&time.Time{})

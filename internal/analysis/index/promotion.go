@@ -136,12 +136,17 @@ func (w *withheldLegs) addActivities(t *transaction, activities []Activity) (rel
 	return released
 }
 
-// dropWithheld removes the items that a later page returns, since their leg was promoted while this one was read.
-func (w withheldLegs) dropWithheld(items []FeedItem) []FeedItem {
+func (w withheldLegs) getSet() map[withheldLeg]bool {
 	isWithheld := make(map[withheldLeg]bool, len(w))
 	for _, entry := range w {
 		isWithheld[entry.withheldLeg] = true
 	}
+	return isWithheld
+}
+
+// dropWithheld removes the items that a later page returns, since their leg was promoted while this one was read.
+func (w withheldLegs) dropWithheld(items []FeedItem) []FeedItem {
+	isWithheld := w.getSet()
 	return slices.DeleteFunc(items, func(item FeedItem) bool { return isWithheld[getReportingLeg(item.Activity)] })
 }
 
@@ -155,8 +160,12 @@ func (x *Index) addReleasedReports(ctx context.Context, page *FeedPage, filter F
 	for key := range released {
 		ids[key.Session] = true
 	}
-	earlier, err := x.readProcessed(ctx, position.Cursor, slices.Collect(maps.Keys(ids)))
-	earlier = slices.DeleteFunc(earlier, func(activity Activity) bool { return !released[getReportingLeg(activity)] })
+	var earlier []Activity
+	err := x.visitProcessed(ctx, position.Cursor, slices.Collect(maps.Keys(ids)), func(activity Activity, _ int) {
+		if released[getReportingLeg(activity)] {
+			earlier = append(earlier, activity)
+		}
+	})
 	return cmp.Or(err, x.runRead(ctx, func(t *transaction) {
 		page.Items = append(page.Items, t.selectItems(filter, t.describeActivities(earlier))...)
 	}))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol/event"
 )
@@ -62,7 +63,7 @@ func (x *Index) addRetractions(ctx context.Context, page *FeedPage, filter Filte
 			causes[activity.SessionID] = activity
 		}
 	}
-	earlier, err := x.readProcessed(ctx, position.Cursor, slices.Collect(maps.Keys(causes)))
+	earlier, err := x.readVoided(ctx, position.Cursor, slices.Collect(maps.Keys(causes)))
 	if err != nil {
 		return err
 	}
@@ -98,6 +99,31 @@ func (x *Index) addRetractions(ctx context.Context, page *FeedPage, filter Filte
 		replacements := t.describeActivities(page.Next.Losses.replaceCloses(t, position.Losses, page.Items))
 		page.Items = append(append(page.Items, items...), replacements...)
 	})
+}
+
+// readVoided returns the void activities of the sessions ids that are in cursor, and each session's
+// latest other one that can date its close.
+func (x *Index) readVoided(ctx context.Context, cursor reader.Cursor, ids []record.SessionID) (activities []Activity, err error) {
+	states, latest := map[record.SessionID]*sessionState{}, map[record.SessionID]Activity{}
+	err = x.runRead(ctx, func(t *transaction) {
+		for _, id := range ids {
+			state, _ := t.findSession(id)
+			states[id] = &sessionState{EpochStarts: state.EpochStarts}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = x.visitProcessed(ctx, cursor, ids, func(activity Activity, _ int) {
+		switch state := states[activity.SessionID]; {
+		case state == nil:
+		case state.isVoid(activity):
+			activities = append(activities, activity)
+		case activity.isOwn() && !activity.isLateClose() && activity.Time.After(latest[activity.SessionID].Time):
+			latest[activity.SessionID] = activity
+		}
+	})
+	return slices.AppendSeq(activities, maps.Values(latest)), err
 }
 
 // reopenSessions returns the closes of closeSessions that a late migration or close has proved wrong.

@@ -22,6 +22,9 @@ type selection struct {
 	// EndTimes maps the other selected sessions to their FeedItem.changeTime, or to 0 until they end.
 	// It is replaced, never modified.
 	EndTimes map[record.SessionID]int64 `json:"end_times,omitempty"`
+	// Cutoffs has the sessions whose earlier activity exceeds a page, with the time in Unix nanoseconds
+	// up to which the consumer has read that. It is replaced, never modified.
+	Cutoffs map[record.SessionID]int64 `json:"cutoffs,omitempty"`
 }
 
 // needsSelection reports whether a feed can select a session after it has passed its start.
@@ -75,33 +78,52 @@ func (s *selection) advanceHorizon(readTime time.Time) {
 	maps.DeleteFunc(s.EndTimes, func(_ record.SessionID, endTime int64) bool { return endTime != 0 && endTime < s.Horizon })
 }
 
-// addEarlierItems adds the activity of the sessions ids that precedes page, which starts at position.
-// It returns those of ids of which the consumer has read nothing.
-func (x *Index) addEarlierItems(ctx context.Context, page *FeedPage, filter Filter, position Position, ids []record.SessionID) ([]record.SessionID, error) {
-	activities, err := x.readProcessed(ctx, position.Cursor, ids)
+// addEarlierItems adds the activity of the sessions ids that precedes page, which starts at position. If that
+// exceeds a page, isPartial is true, and page has only a part of it and leaves the rest to the next call.
+func (x *Index) addEarlierItems(ctx context.Context, page *FeedPage, position Position, ids []record.SessionID) (isPartial bool, err error) {
+	// The reports of a withheld leg belong to the page that decides on them.
+	isWithheld := position.Withheld.getSet()
+	var withheld []Activity
+	activities, cutoff, err := x.readEarliest(ctx, position.Cursor, ids, func(activity Activity) bool {
+		if isWithheld[getReportingLeg(activity)] {
+			withheld = append(withheld, activity)
+			return false
+		}
+		return activity.Time.UnixNano() > position.Selection.Cutoffs[activity.SessionID]
+	})
+	if err != nil {
+		return false, err
+	}
+	cutoffs := map[record.SessionID]int64{}
+	maps.Copy(cutoffs, position.Selection.Cutoffs)
+	if isPartial = cutoff != noCutoff; isPartial {
+		*page = FeedPage{Next: position}
+	}
 	pageFiles := make(map[record.SessionID][]int)
 	for _, item := range page.Items {
 		if item.File != nil {
 			pageFiles[item.SessionID] = append(pageFiles[item.SessionID], item.File.Number)
 		}
 	}
-	var items []FeedItem
-	err = cmp.Or(err, x.runRead(ctx, func(t *transaction) {
+	page.Next.Selection.Cutoffs = cutoffs
+	return isPartial, x.runRead(ctx, func(t *transaction) {
 		for _, id := range ids {
+			if isPartial {
+				cutoffs[id] = max(cutoffs[id], cutoff)
+				continue
+			}
+			delete(cutoffs, id)
 			for _, file := range t.listPassedFiles(id, page.Next) {
 				if !slices.Contains(pageFiles[id], file.Number) {
 					activities = append(activities, Activity{SessionID: id, Time: file.Time, File: &file})
 				}
 			}
 		}
-		items = t.describeActivities(activities)
-	}))
-	if err != nil {
-		return nil, err
-	}
-	isRead, err := findSettledMatches(ctx, filter, items, position.Selection.Horizon)
-	page.Items = append(slices.DeleteFunc(items, func(item FeedItem) bool { return isRead[item.SessionID] }), page.Items...)
-	return slices.DeleteFunc(ids, func(id record.SessionID) bool { return isRead[id] }), err
+		if !isPartial {
+			activities = append(activities, withheld...)
+		}
+		page.Items = append(t.describeActivities(activities), page.Items...)
+	})
 }
 
 // dropRetractions removes those of the sessions unreadIDs from items.
@@ -122,25 +144,35 @@ func (t *transaction) listPassedFiles(id record.SessionID, position Position) []
 	return append(passed, slices.DeleteFunc(later, func(file upload.File) bool { return !history.IsRereading || !history.hasRead(file) })...)
 }
 
-// findSettledMatches returns the sessions that ended before horizon, and whose items before it match filter.
-func findSettledMatches(ctx context.Context, filter Filter, items []FeedItem, horizon int64) (map[record.SessionID]bool, error) {
-	var activities []Activity
+// dropSettledMatches removes from ids the sessions that ended before the horizon of position, and whose activity
+// before that matches filter. The consumer has read those.
+func (x *Index) dropSettledMatches(ctx context.Context, filter Filter, position, next Position, ids []record.SessionID) ([]record.SessionID, error) {
+	horizon := position.Selection.Horizon
+	var closedIDs []record.SessionID
 	var files []upload.File
-	closedIDs := make(map[record.SessionID]bool)
-	for _, item := range items {
-		switch {
-		case item.closeTime == 0 || max(item.closeTime, item.Time.Unix()) >= horizon:
-			continue
-		case item.File != nil:
-			files = append(files, *item.File)
-		default:
-			activities = append(activities, item.Activity)
+	err := x.runRead(ctx, func(t *transaction) {
+		for _, id := range ids {
+			if state, _ := t.findSession(id); state.getCloseTime() != 0 && state.getCloseTime() < horizon {
+				closedIDs, files = append(closedIDs, id), append(files, t.listPassedFiles(id, next)...)
+			}
 		}
-		closedIDs[item.SessionID] = true
+	})
+	if err != nil || len(closedIDs) == 0 {
+		return ids, err
 	}
-	isMatch := make(map[record.SessionID]bool)
-	if len(closedIDs) == 0 {
-		return isMatch, nil
+	scanSettled := func(ids []record.SessionID, visit func([]Activity)) (err error) {
+		scanErr := x.scanProcessed(ctx, position.Cursor, ids, func(activities []Activity) {
+			var settled []Activity
+			err = cmp.Or(err, x.runRead(ctx, func(t *transaction) {
+				for _, item := range t.describeActivities(activities) {
+					if item.Time.Unix() < horizon {
+						settled = append(settled, item.Activity)
+					}
+				}
+			}))
+			visit(settled)
+		})
+		return cmp.Or(scanErr, err)
 	}
 	database, err := openDatabase(":memory:")
 	if err != nil {
@@ -149,15 +181,19 @@ func findSettledMatches(ctx context.Context, filter Filter, items []FeedItem, ho
 	defer database.Close()
 	// The sessions have met the fixed selectors, which may need the whole index.
 	filter.selectors = slices.DeleteFunc(slices.Clone(filter.selectors), func(current selector) bool { return current.isFixed })
-	return isMatch, (&Index{database: database, directory: "memory"}).runWrite(ctx, func(t *transaction) {
-		t.readProcessed = func([]record.SessionID) ([]Activity, error) { return nil, nil }
-		t.applyActivities(activities)
-		t.saveFiles(files)
+	isMatch := make(map[record.SessionID]bool)
+	err = (&Index{database: database, directory: "memory"}).runWrite(ctx, func(t *transaction) {
+		t.scanProcessed = scanSettled // A reset then applies some activities twice, which changes no match.
+		t.checkError(scanSettled(closedIDs, t.applyActivities))
+		t.saveFiles(slices.DeleteFunc(files, func(file upload.File) bool { return file.Time.Unix() >= horizon }))
 		postings := postingBuffer{}
-		for id := range closedIDs { // A session of a lost proxy has no close event.
-			t.updateSession(id, time.Time{}, func(state *sessionState) { postings.addTerms(state.number, newTerm(termClosed, "")) })
+		for _, id := range closedIDs { // A session of a lost proxy has no close event.
+			if state, found := t.findSession(id); found {
+				postings.addTerms(state.number, newTerm(termClosed, ""))
+			}
 		}
 		postings.savePostings(t)
 		t.visitSessions(filter, func(state sessionState) { isMatch[state.ID] = true })
 	})
+	return slices.DeleteFunc(ids, func(id record.SessionID) bool { return isMatch[id] }), err
 }

@@ -44,8 +44,8 @@ type transaction struct {
 	blockCommands offsetLists
 	// geography is the result of loadGeography, once locateSource has needed it.
 	geography *geography.Database
-	// readProcessed returns the activities of sessions that earlier transactions have received.
-	readProcessed func([]record.SessionID) ([]Activity, error)
+	// scanProcessed passes the activities of sessions that earlier transactions have received to visit, in chunks.
+	scanProcessed func(ids []record.SessionID, visit func([]Activity)) error
 }
 
 type savedText struct {

@@ -50,7 +50,9 @@ func (x *Index) applyLog(ctx context.Context) (err error) {
 			var readErr error
 			t.loadState(activityCursorKey, &cursor)
 			previous := cursor.Clone()
-			t.readProcessed = func(ids []record.SessionID) ([]Activity, error) { return x.readProcessed(ctx, previous, ids) }
+			t.scanProcessed = func(ids []record.SessionID, visit func([]Activity)) error {
+				return x.scanProcessed(ctx, previous, ids, visit)
+			}
 			if current, readErr = x.readChunk(ctx, &cursor, record.Scope{}); t.checkError(readErr) {
 				t.applyActivities(current.activities)
 				t.saveState(activityCursorKey, cursor)
@@ -79,8 +81,7 @@ func groupBySession(activities []Activity) map[record.SessionID][]Activity {
 }
 
 func (t *transaction) applyActivities(activities []Activity) {
-	postings, commands, counters, entries := postingBuffer{}, commandBuffer{}, counterBuffer{}, entryBuffer{}
-	losses, hasNewLoss := t.loadLosses(), false
+	counters, losses, hasNewLoss := counterBuffer{}, t.loadLosses(), false
 	for _, activity := range activities {
 		switch details := activity.Event.(type) {
 		case event.Egress:
@@ -89,22 +90,39 @@ func (t *transaction) applyActivities(activities []Activity) {
 			hasNewLoss = losses.addLoss(details, activity.Time) || hasNewLoss
 		}
 	}
+	applyChunk := func(bySession map[record.SessionID][]Activity) []record.SessionID {
+		return t.applyToSessions(bySession, losses, counters)
+	}
 	bySession := groupBySession(activities)
-	// processed holds a session's earlier activities, if they have to be applied again.
-	applySession := func(id record.SessionID, processed []Activity, isReset bool) (needsReset bool) {
-		latest := slices.MaxFunc(bySession[id], func(a, b Activity) int { return a.Time.Compare(b.Time) })
+	for group := range slices.Chunk(applyChunk(bySession), recoveryGroupSize) {
+		added := map[record.SessionID][]Activity{}
+		for _, id := range group {
+			added[id] = bySession[id]
+		}
+		t.resetSessions(added, counters)
+		t.checkError(t.scanProcessed(group, func(processed []Activity) { applyChunk(groupBySession(processed)) }))
+		applyChunk(added)
+	}
+	counters.saveCounters(t)
+	if hasNewLoss {
+		t.saveState(proxyLossesKey, losses)
+		losses.closeLostSessions(t)
+	}
+}
+
+// applyToSessions skips and returns the sessions whose earlier activities have to be applied again.
+func (t *transaction) applyToSessions(bySession map[record.SessionID][]Activity, losses *proxyLosses, counters counterBuffer) (resetIDs []record.SessionID) {
+	postings, commands, entries := postingBuffer{}, commandBuffer{}, entryBuffer{}
+	for _, id := range slices.SortedFunc(maps.Keys(bySession), record.SessionID.Compare) {
+		added := bySession[id]
+		latest := slices.MaxFunc(added, func(a, b Activity) int { return a.Time.Compare(b.Time) })
 		t.updateSession(id, latest.Time, func(state *sessionState) {
-			previousEntry := state.buildEntry()
-			if isReset {
-				t.resetSession(state, processed, counters)
-			}
-			added, previousStarts := slices.Concat(processed, bySession[id]), maps.Clone(state.EpochStarts)
-			previousLegs := slices.Clone(state.Legs.Promoted)
-			if needsReset = state.addEpochs(added) || state.Legs.addPromotions(added); needsReset {
-				state.EpochStarts, state.Legs.Promoted = previousStarts, previousLegs
+			previousEntry, previousStarts, previousLegs := state.buildEntry(), maps.Clone(state.EpochStarts), slices.Clone(state.Legs.Promoted)
+			if state.addEpochs(added) || state.Legs.addPromotions(added) {
+				state.EpochStarts, state.Legs.Promoted, resetIDs = previousStarts, previousLegs, append(resetIDs, id)
 				return
 			}
-			added = t.dropVoid(state, added, isReset)
+			added = slices.DeleteFunc(added, state.isVoid)
 			for _, activity := range added {
 				counters.countActivity(activity, 1)
 			}
@@ -121,30 +139,11 @@ func (t *transaction) applyActivities(activities []Activity) {
 				t.assignMachine(state)
 			}
 		})
-		return needsReset
-	}
-	var resetIDs []record.SessionID
-	for _, id := range slices.SortedFunc(maps.Keys(bySession), record.SessionID.Compare) {
-		if applySession(id, nil, false) {
-			resetIDs = append(resetIDs, id)
-		}
-	}
-	for group := range slices.Chunk(resetIDs, recoveryGroupSize) {
-		processed, err := t.readProcessed(group)
-		t.checkError(err)
-		processedBySession := groupBySession(processed)
-		for _, id := range group {
-			applySession(id, processedBySession[id], true)
-		}
 	}
 	postings.savePostings(t)
 	commands.saveCommands(t)
-	counters.saveCounters(t)
 	entries.saveEntries(t)
-	if hasNewLoss {
-		t.saveState(proxyLossesKey, losses)
-		losses.closeLostSessions(t)
-	}
+	return resetIDs
 }
 
 // indexMachineActivity makes programs searchable as commands are, and files as uploads are.

@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/gob"
 	"encoding/json"
 	"errors"
@@ -128,47 +129,59 @@ func (p Position) GobEncode() ([]byte, error) { return json.Marshal(p) }
 // GobDecode implements gob.GobDecoder.
 func (p *Position) GobDecode(encoded []byte) error { return json.Unmarshal(encoded, p) }
 
-// feedItems has the events in the encoding of the log.
+// feedItems is encoded as a stream of encodedItem, which has each Summary once.
 type feedItems []FeedItem
 
 type encodedItem struct {
-	Item  FeedItem
+	// Item has a Session only if no earlier item has had that one. It lacks Reports, which the index has applied.
+	Item FeedItem
+	// SummaryNumber counts the distinct values of FeedItem.Session from 1, and is 0 for nil.
+	SummaryNumber int
+	// Event has the encoding of the log.
 	Event []byte
 	// Retraction is the only event that no log has. Event is then the retracted one.
 	Retraction *event.Retraction
 }
 
 func (items feedItems) GobEncode() (_ []byte, err error) {
-	encoded := make([]encodedItem, len(items))
-	for position, item := range items {
+	var output bytes.Buffer
+	encoder, numbers := gob.NewEncoder(&output), map[*Summary]int{nil: 0}
+	for _, item := range items {
+		var encoded encodedItem
 		if retraction, isRetraction := item.Event.(event.Retraction); isRetraction {
 			item.Event, retraction.Event = retraction.Event, nil
-			encoded[position].Retraction = &retraction
+			encoded.Retraction = &retraction
 		}
-		if item.Event != nil && err == nil {
-			encoded[position].Event, err = record.EncodeEvent(item.Event)
+		if item.Event != nil {
+			encoded.Event, err = record.EncodeEvent(item.Event)
 		}
-		item.Event = nil
-		encoded[position].Item = item
+		summary := item.Session
+		item.Event, item.Session = nil, nil
+		if _, isSent := numbers[summary]; !isSent {
+			numbers[summary], item.Session = len(numbers), new(*summary)
+			item.Session.Reports = nil
+		}
+		encoded.Item, encoded.SummaryNumber = item, numbers[summary]
+		if err = cmp.Or(err, encoder.Encode(&encoded)); err != nil {
+			return nil, err
+		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	return encodeValue(encoded)
+	return output.Bytes(), nil
 }
 
-func (items *feedItems) GobDecode(encoded []byte) error {
-	var decoded []encodedItem
-	err := decodeValue(encoded, &decoded)
-	for _, current := range decoded {
-		if current.Event != nil && err == nil {
+func (items *feedItems) GobDecode(encoded []byte) (err error) {
+	input, summaries := bytes.NewReader(encoded), map[int]*Summary{}
+	for decoder := gob.NewDecoder(input); input.Len() > 0 && err == nil; {
+		var current encodedItem
+		if err = decoder.Decode(&current); current.Event != nil && err == nil {
 			current.Item.Event, err = record.Record{Payload: current.Event}.DecodeEvent()
 		}
 		if current.Retraction != nil {
 			current.Retraction.Event = current.Item.Event
 			current.Item.Event = *current.Retraction
 		}
-		*items = append(*items, current.Item)
+		current.Item.Session = cmp.Or(current.Item.Session, summaries[current.SummaryNumber])
+		summaries[current.SummaryNumber], *items = current.Item.Session, append(*items, current.Item)
 	}
 	return err
 }
