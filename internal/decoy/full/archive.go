@@ -24,8 +24,10 @@ import (
 // sandboxHeader is the first line of the archive of a sandboxed slot. Its files follow.
 type sandboxHeader struct {
 	// An archive has Layers, which are files of its host. A snapshot has ImageDigest instead.
-	Layers       []layerVersion      `json:"layers"`
-	ImageDigest  string              `json:"image,omitempty"`
+	Layers      []layerVersion `json:"layers"`
+	ImageDigest string         `json:"image,omitempty"`
+	// HasChanges is set if control.FileChange follows, instead of control.ArchiveEntry.
+	HasChanges   bool                `json:"changes,omitempty"`
 	Users        []string            `json:"users"`
 	HasInterface bool                `json:"interface"`
 	Kernel       sandbox.KernelState `json:"kernel"`
@@ -214,13 +216,16 @@ func (s *sandboxService) unpackArchive(ctx context.Context, binding protocol.Bin
 	if err != nil {
 		return header, nil, err
 	}
-	box, err := s.unpackFiles(ctx, binding, layers, archive)
+	box, err := sandbox.Restore(ctx, s.buildRestoreOptions(binding, layers), archive)
 	return header, box, err
 }
 
+const maxHeaderSize = 4 << 20
+
+var errLargeHeader = fmt.Errorf("the archive's header exceeds %d bytes", maxHeaderSize)
+
 // ReadHeader decodes the line of JSON with which an archive or a snapshot begins.
 func ReadHeader(archive *bufio.Reader, header any) error {
-	const maxHeaderSize = 4 << 20
 	var line []byte
 	for len(line) < maxHeaderSize {
 		part, err := archive.ReadSlice('\n')
@@ -228,15 +233,15 @@ func ReadHeader(archive *bufio.Reader, header any) error {
 			return cmp.Or(err, exactjson.Unmarshal(line, header))
 		}
 	}
-	return fmt.Errorf("the archive's header exceeds %d bytes", maxHeaderSize)
+	return errLargeHeader
 }
 
-func (s *sandboxService) unpackFiles(ctx context.Context, binding protocol.Binding, layers []*sandbox.Layer, files io.Reader) (*sandbox.Sandbox, error) {
+func (s *sandboxService) buildRestoreOptions(binding protocol.Binding, layers []*sandbox.Layer) sandbox.Options {
 	options := s.options
 	if options.Layers = layers; s.daemon == nil {
 		options.User = binding.Login.User
 	}
-	return sandbox.Restore(ctx, options, files)
+	return options
 }
 
 func (s *sandboxService) startRestoredSlot(ctx context.Context, box *sandbox.Sandbox, binding protocol.Binding, header sandboxHeader) (decoy.Slot, error) {
@@ -318,15 +323,12 @@ func (s *sandboxSlot) applyBootTime(binding protocol.Binding) protocol.Binding {
 
 // Save implements decoy.SavableSlot.
 func (s *builtinSlot) Save(_ context.Context, store decoy.StoreFunc) error {
-	server, ok := s.server.(encoding.BinaryMarshaler)
-	if !ok {
-		return errors.ErrUnsupported
+	state, err := s.marshalState()
+	if err != nil {
+		return err
 	}
 	return store(func(archive io.Writer) error {
-		state, err := server.MarshalBinary()
-		if err == nil {
-			_, err = archive.Write(state)
-		}
+		_, err := archive.Write(state)
 		return err
 	})
 }

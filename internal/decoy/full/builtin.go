@@ -46,6 +46,7 @@ type builtinSlot struct {
 	ctx      context.Context // ends with the slot
 	cancel   context.CancelFunc
 	recovery recoveryState
+	records  recordState
 }
 
 // Open uses a socket pair, because net.Pipe has no buffer for pipelined input.

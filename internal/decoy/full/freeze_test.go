@@ -106,10 +106,10 @@ func TestLeasesFailASnapshotAtOnce(t *testing.T) {
 
 // blockGuest makes the guest wait for the output of a snapshot while whileBlocked runs, and returns the snapshot's result.
 func blockGuest(ctx context.Context, box *sandbox.Sandbox, whileBlocked func()) error {
-	if err := box.Run(ctx, sandbox.Command{Script: "head -c 1M /dev/zero >/run/data", User: "root"}, nil); err != nil { // It exceeds the pipe.
+	if err := box.Run(ctx, sandbox.Command{Script: "head -c 1M /dev/urandom >/run/data", User: "root"}, nil); err != nil { // It exceeds the pipe.
 		return err
 	}
-	return box.Snapshot(ctx, "", wakingWriter{sync.OnceFunc(whileBlocked)})
+	return box.Snapshot(ctx, control.Snapshot{}, wakingWriter{sync.OnceFunc(whileBlocked)})
 }
 
 // A request whose context has ended closes the control socket after a second, which ends the slot.

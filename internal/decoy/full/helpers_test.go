@@ -163,3 +163,14 @@ func (c *shellClient) typeLine(line string) string {
 	}))
 	return c.readExchange()[shell.KindData]
 }
+
+// startCommand does not wait for the output.
+func (c *shellClient) startCommand(command string) {
+	c.t.Helper()
+	c.startChannel(shell.Setup{}, shell.KindExec, command)
+}
+
+func (c *shellClient) sendData(data string) {
+	c.t.Helper()
+	c.send(shell.KindData, 0, data)
+}

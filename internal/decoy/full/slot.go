@@ -33,8 +33,9 @@ type sandboxService struct {
 	network        Network
 	newDestination func(sessionID string) audit.Destination
 	// daemon is nil if the guest serves the shell itself.
-	daemon *installedDaemon
-	pool   *warmPool[*sandboxSlot]
+	daemon         *installedDaemon
+	getImageDigest func() string
+	pool           *warmPool[*sandboxSlot]
 	// The results of the latest start and of the latest bind of a sandbox.
 	hasStartFailed, hasBindFailed atomic.Bool
 }
@@ -74,6 +75,8 @@ func (m *Machine) startSandboxService(protocolName string, options Options, serv
 			sizes = poolSizes{reserve: (count + 7) / 8, spare: count / 4, limit: serverPoolLimit}
 		}
 	}
+	s.getImageDigest = sync.OnceValue(func() string { return computeImageDigest(base, s.daemon) })
+	go s.getImageDigest() // A first record does not wait for it.
 	var search sync.WaitGroup
 	defer search.Wait()
 	if server != nil && server.uuidScript != "" {
@@ -194,6 +197,7 @@ type sandboxSlot struct {
 	flushFailureCount atomic.Int64
 	recording         recording
 	recovery          recoveryState
+	records           recordState
 	closeOnce         sync.Once
 	// hasFailedServer is set by resumeServers.
 	hasFailedServer bool

@@ -9,14 +9,14 @@ import (
 	"io"
 	"io/fs"
 
-	"decoysplice/internal/base/exactjson"
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/sandbox"
+	"decoysplice/internal/decoy/sandbox/control"
 	"decoysplice/internal/protocol"
 )
 
-// A snapshot has the format of an archive, but depends only on the image. It includes the files of a
-// database's template, because each host makes its own with another system identifier.
+// A snapshot depends only on the image. It includes the files of a database's template, because each host makes
+// its own with another system identifier. Those of release 5e986ed4 have the format of an archive.
 
 // RestoreSnapshot is Restore for the untrusted result of decoy.SnapshotSlot or of ConvertArchive on any machine.
 func (m *Machine) RestoreSnapshot(ctx context.Context, binding protocol.Binding, snapshot *bufio.Reader) (decoy.Slot, error) {
@@ -51,23 +51,33 @@ func computeImageDigest(base *sandbox.Layer, server *installedDaemon) string {
 
 func getBaseLayer(layers []*sandbox.Layer) *sandbox.Layer { return layers[len(layers)-1] }
 
-func writeSnapshot(ctx context.Context, box *sandbox.Sandbox, server *installedDaemon, header sandboxHeader, snapshot io.Writer) error {
-	header.Layers, header.ImageDigest = nil, computeImageDigest(getBaseLayer(box.ListLayers()), server)
-	line, err := exactjson.Marshal(header)
-	if err != nil {
-		return err
+func writeSnapshot(ctx context.Context, box *sandbox.Sandbox, server *installedDaemon, imageDigest string, header sandboxHeader, hasBaseline bool, snapshot io.Writer) error {
+	request := control.Snapshot{ScanOptions: control.ScanOptions{DropsBaseline: !hasBaseline}}
+	if len(box.ListLayers()) > 1 {
+		request.TemplateDirectory = server.templateDirectory
 	}
-	if _, err := snapshot.Write(append(line, '\n')); err != nil {
-		return err
+	commit, err := appendCommit(nil, header)
+	if err == nil {
+		_, err = snapshot.Write(encodeSnapshotPrefix(imageDigest))
 	}
-	if len(box.ListLayers()) == 1 { // It has no template.
-		return box.Snapshot(ctx, "", snapshot)
+	if err == nil {
+		err = box.Snapshot(ctx, request, snapshot)
 	}
-	return box.Snapshot(ctx, server.templateDirectory, snapshot)
+	if err == nil {
+		_, err = snapshot.Write(commit)
+	}
+	return err
 }
 
 // WriteSnapshot implements decoy.SnapshotSlot. A database recovers from the result as from a power loss.
 func (s *sandboxSlot) WriteSnapshot(ctx context.Context, hasSession bool, snapshot io.Writer) error {
+	return s.records.writeSnapshot(func() ([]byte, error) {
+		_, state, err := s.buildRecordHeader() // A later difference only costs a record.
+		return state, errors.Join(err, s.writeFrozenSnapshot(ctx, hasSession, snapshot))
+	})
+}
+
+func (s *sandboxSlot) writeFrozenSnapshot(ctx context.Context, hasSession bool, snapshot io.Writer) error {
 	var serverPrograms []string
 	servers := s.listServers()
 	for _, server := range servers {
@@ -93,7 +103,7 @@ func (s *sandboxSlot) WriteSnapshot(ctx context.Context, hasSession bool, snapsh
 			return err
 		}
 		s.addSlotState(&header)
-		return writeSnapshot(ctx, s.sandbox, s.origin.daemon, header, snapshot)
+		return writeSnapshot(ctx, s.sandbox, s.origin.daemon, s.origin.getImageDigest(), header, s.records.hasBaseline, snapshot)
 	})
 	if errors.Is(err, sandbox.ErrWoken) {
 		return decoy.ErrSnapshotTorn
@@ -117,7 +127,8 @@ func (s *sandboxService) convertArchive(ctx context.Context, binding protocol.Bi
 	}
 	header.applyUsage(box)
 	header.ShownUsage = new(box.ReadShownUsage()) // The snapshot also has the files of a template.
-	return errors.Join(writeSnapshot(ctx, box, s.daemon, header, snapshot), box.Close())
+	imageDigest := computeImageDigest(getBaseLayer(box.ListLayers()), s.daemon)
+	return errors.Join(writeSnapshot(ctx, box, s.daemon, imageDigest, header, false, snapshot), box.Close())
 }
 
 func (s *sandboxService) restoreSnapshot(ctx context.Context, binding protocol.Binding, snapshot *bufio.Reader) (decoy.Slot, error) {
@@ -125,11 +136,19 @@ func (s *sandboxService) restoreSnapshot(ctx context.Context, binding protocol.B
 	if err := ReadHeader(snapshot, &header); err != nil {
 		return nil, err
 	}
-	base := getBaseLayer(s.options.Layers)
-	if expected := computeImageDigest(base, s.daemon); header.ImageDigest != expected {
+	if expected := s.getImageDigest(); header.ImageDigest != expected {
 		return nil, fmt.Errorf("the snapshot needs the image %.16q, and this host has %q", header.ImageDigest, expected)
 	}
-	box, err := s.unpackFiles(ctx, binding, []*sandbox.Layer{base}, snapshot)
+	var box *sandbox.Sandbox
+	var err error
+	if options := s.buildRestoreOptions(binding, []*sandbox.Layer{getBaseLayer(s.options.Layers)}); header.HasChanges {
+		box, err = sandbox.RestoreChanges(ctx, options, func(guest io.Writer) (err error) {
+			header, err = copyChanges(guest, snapshot)
+			return err
+		})
+	} else {
+		box, err = sandbox.Restore(ctx, options, snapshot)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -137,8 +156,14 @@ func (s *sandboxService) restoreSnapshot(ctx context.Context, binding protocol.B
 }
 
 // WriteSnapshot implements decoy.SnapshotSlot.
-func (s *builtinSlot) WriteSnapshot(ctx context.Context, _ bool, snapshot io.Writer) error {
-	return s.Save(ctx, func(write func(io.Writer) error) error { return write(snapshot) })
+func (s *builtinSlot) WriteSnapshot(_ context.Context, _ bool, snapshot io.Writer) error {
+	return s.records.writeSnapshot(func() ([]byte, error) {
+		state, err := s.marshalState()
+		if err == nil {
+			_, err = snapshot.Write(state)
+		}
+		return state, err
+	})
 }
 
 func (s builtinService) restoreSnapshot(ctx context.Context, binding protocol.Binding, snapshot *bufio.Reader) (decoy.Slot, error) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/decoy/sandbox/audit"
 	"decoysplice/internal/decoy/sandbox/control"
@@ -42,20 +43,14 @@ func (s *Sandbox) Save(ctx context.Context, archive io.Writer) error {
 		return errors.New("the sandbox may have message queues")
 	}
 	defer s.group.BoostWeight()()
-	return s.control.saveFiles(ctx, &control.Save{}, archive)
+	_, err := s.control.saveFiles(ctx, &control.Save{}, archive)
+	return err
 }
 
 // IsIdle reports whether the files hold all state of the sandbox.
 func (s *Sandbox) IsIdle(ctx context.Context) bool {
 	_, err := s.call(ctx, &control.CheckIdle{}, 0)
 	return err == nil && !s.interceptor.HasMessageQueues()
-}
-
-// Snapshot is Save without conditions, for use inside RunFrozen. Unless mergedDirectory is empty,
-// the archive does not depend on what the layers have in that directory.
-func (s *Sandbox) Snapshot(ctx context.Context, mergedDirectory string, archive io.Writer) error {
-	defer s.group.BoostWeight()()
-	return s.control.saveFiles(ctx, &control.Snapshot{MergedDirectory: mergedDirectory}, archive)
 }
 
 // ShutDown gives all programs exitTimeout to terminate. Save then has no conditions.
@@ -78,10 +73,10 @@ func (s *Sandbox) CompleteReboot(ctx context.Context, binding protocol.Binding) 
 	return err
 }
 
-func (c *controlConn) saveFiles(ctx context.Context, request control.Request, archive io.Writer) error {
+func (c *controlConn) saveFiles(ctx context.Context, request control.Request, archive io.Writer) (reply control.Reply, _ error) {
 	reader, writer, err := os.Pipe()
 	if err != nil {
-		return err
+		return reply, err
 	}
 	var copying errgroup.Group
 	copying.Go(func() error {
@@ -97,21 +92,39 @@ func (c *controlConn) saveFiles(ctx context.Context, request control.Request, ar
 		reader.Close()
 		time.AfterFunc(hangTimeout, cancel)
 	})()
-	_, err = c.call(callContext, request, int(writer.Fd()))
+	reply, err = c.call(callContext, request, int(writer.Fd()))
 	writer.Close()
 	if _, isFromGuest := errors.AsType[requestError](err); err != nil && !isFromGuest {
 		reader.Close() // A guest that has not answered may never close its copy of writer.
 		_ = copying.Wait()
-		return err
+		return reply, err
 	}
 	if err = cmp.Or(copying.Wait(), err); err != nil {
-		return cmp.Or(ctx.Err(), err)
+		return reply, cmp.Or(ctx.Err(), err)
 	}
-	return nil
+	return reply, nil
+}
+
+// savedFiles is the input of a restore.
+type savedFiles struct {
+	pipe       *os.File
+	hasChanges bool
 }
 
 // Restore is Start for the result of a Save with the same layers. Bind keeps its files.
 func Restore(ctx context.Context, options Options, archive io.Reader) (*Sandbox, error) {
+	return restoreSandbox(ctx, options, false, func(pipe io.Writer) error {
+		_, err := io.Copy(pipe, archive)
+		return err
+	})
+}
+
+// RestoreChanges is Restore for a series of control.FileChange, which writeChanges supplies.
+func RestoreChanges(ctx context.Context, options Options, writeChanges func(io.Writer) error) (*Sandbox, error) {
+	return restoreSandbox(ctx, options, true, writeChanges)
+}
+
+func restoreSandbox(ctx context.Context, options Options, hasChanges bool, writeFiles func(io.Writer) error) (*Sandbox, error) {
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -119,13 +132,14 @@ func Restore(ctx context.Context, options Options, archive io.Reader) (*Sandbox,
 	var copying errgroup.Group
 	copying.Go(func() error {
 		defer writer.Close()
-		_, err := io.Copy(writer, archive)
-		return err
+		return writeFiles(writer)
 	})
-	restored, err := startGuest(ctx, options, reader)
+	restored, err := startGuest(ctx, options, &savedFiles{reader, hasChanges})
 	reader.Close()
 	if copyErr := copying.Wait(); err == nil && copyErr != nil {
 		err = errors.Join(fmt.Errorf("read the archive: %w", copyErr), restored.Close())
+	} else if copyErr != nil && !errors.Is(copyErr, unix.EPIPE) {
+		err = errors.Join(err, copyErr)
 	}
 	if err != nil {
 		return nil, err

@@ -51,7 +51,8 @@ func (o *Orphan) Detach() { o.control.close() }
 
 // Save is Sandbox.Save.
 func (o *Orphan) Save(ctx context.Context, archive io.Writer) error {
-	return o.control.saveFiles(ctx, &control.Save{}, archive)
+	_, err := o.control.saveFiles(ctx, &control.Save{}, archive)
+	return err
 }
 
 // Close makes the sandbox exit.

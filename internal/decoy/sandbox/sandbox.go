@@ -110,6 +110,7 @@ type Sandbox struct {
 	sessionCount  atomic.Int64
 	appliedDeltas appliedDeltas
 	reserve       diskReserve
+	scans         scanState
 	// checkTime is the end of the latest state check, which sets the times of files, in Unix nanoseconds.
 	checkTime atomic.Int64
 }
@@ -126,7 +127,7 @@ func Start(ctx context.Context, options Options) (*Sandbox, error) {
 }
 
 // startGuest restores the files in archive, unless that is nil.
-func startGuest(ctx context.Context, options Options, archive *os.File) (*Sandbox, error) {
+func startGuest(ctx context.Context, options Options, archive *savedFiles) (*Sandbox, error) {
 	launch, err := allocateIDs(options.Layout.ResolveAccount(options.User))
 	if err != nil {
 		return nil, err
@@ -158,7 +159,7 @@ func startGuest(ctx context.Context, options Options, archive *os.File) (*Sandbo
 	return sandbox, nil
 }
 
-func (s *Sandbox) boot(ctx context.Context, reportExit context.CancelCauseFunc, archive *os.File) error {
+func (s *Sandbox) boot(ctx context.Context, reportExit context.CancelCauseFunc, archive *savedFiles) error {
 	if err := s.applyKernelLimits(); err != nil {
 		return err
 	}
@@ -194,7 +195,8 @@ func (s *Sandbox) boot(ctx context.Context, reportExit context.CancelCauseFunc, 
 		s.hasRelayedSys = !boot.OwnsKernel
 	}
 	if archive != nil {
-		boot.IsRestored, boot.Skeleton, descriptors = true, removeArchivedFiles(boot.Skeleton), append(descriptors, int(archive.Fd()))
+		boot.IsRestored, boot.Skeleton, descriptors = true, removeArchivedFiles(boot.Skeleton), append(descriptors, int(archive.pipe.Fd()))
+		boot.HasChanges = archive.hasChanges
 	}
 	reply, err := s.control.call(ctx, boot, descriptors...)
 	if err != nil {

@@ -59,14 +59,6 @@ func ReadArchiveEntry(input io.Reader) (entry ArchiveEntry, err error) {
 	return entry, d.err
 }
 
-// Snapshot is Save for a sandbox whose programs are frozen. It leaves out the files that describe them.
-type Snapshot struct {
-	// MergedDirectory, unless it is empty, is written with the files that the layers have in it. It is relative to the root.
-	MergedDirectory string
-}
-
-func (r *Snapshot) listFields() (requestCode, []any) { return codeSnapshot, []any{&r.MergedDirectory} }
-
 // CheckIdle fails if the sandbox has state that is in no file.
 type CheckIdle struct{}
 

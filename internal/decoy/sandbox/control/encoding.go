@@ -58,6 +58,8 @@ func appendFields(packet []byte, fields ...any) []byte {
 			}
 		case *string:
 			packet = append(binary.AppendUvarint(packet, uint64(len(*field))), *field...)
+		case *[]byte:
+			packet = append(binary.AppendUvarint(packet, uint64(len(*field))), *field...)
 		case *[]string:
 			packet = binary.AppendUvarint(packet, uint64(len(*field)))
 			for index := range *field {
@@ -125,6 +127,8 @@ func (d *decoder) readFields(fields ...any) {
 			*field = d.readNumber() != 0
 		case *string:
 			*field = d.readString()
+		case *[]byte:
+			*field = d.readBytes()
 		case *[]string:
 			for range d.readLength() {
 				*field = append(*field, d.readString())

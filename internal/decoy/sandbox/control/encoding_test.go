@@ -9,7 +9,7 @@ import (
 func TestRequestsSurviveEncoding(t *testing.T) {
 	account := Account{Name: "admin", UID: 1000, GID: 1001, Home: "/home/admin", Shell: "/bin/sh"}
 	for _, expected := range []Request{
-		&Boot{[]string{"/layer"}, []string{"dev", ""}, nil, true, Limits{1 << 40, 2, 3, 4}, true, true, true},
+		&Boot{[]string{"/layer"}, []string{"dev", ""}, nil, true, Limits{1 << 40, 2, 3, 4}, true, true, true, true},
 		&Bind{"host", -1, 5, 6, []File{{"/etc/hosts", 0o644, 1, 2, -3, "\x00"}}, "system-2"},
 		&Start{1, "/bin/sh", []string{"bash", "\xff"}, []string{"A=b"}, account, 2, true, Login{3, "admin", "::1", 4}},
 		&Dial{netip.MustParseAddrPort("[::1]:1"), netip.MustParseAddrPort("127.0.0.1:2")},

@@ -43,6 +43,7 @@ const (
 	codeCheckIdle
 	codeRemoveProcesses
 	codeSetDiskQuota
+	codeTakeChanges
 )
 
 var requestConstructors = [...]func() Request{
@@ -73,6 +74,7 @@ var requestConstructors = [...]func() Request{
 	codeCheckIdle:        func() Request { return new(CheckIdle) },
 	codeRemoveProcesses:  func() Request { return new(RemoveProcesses) },
 	codeSetDiskQuota:     func() Request { return new(SetDiskQuota) },
+	codeTakeChanges:      func() Request { return new(TakeChanges) },
 }
 
 // Launch is the only request to a launcher. It carries the control socket of the
@@ -143,12 +145,13 @@ type Boot struct {
 	SingleID bool
 	// OwnsKernel leaves out the restrictions of a shared kernel.
 	OwnsKernel bool
-	IsRestored bool
+	// HasChanges is set if the pipe has a series of FileChange instead.
+	IsRestored, HasChanges bool
 }
 
 func (r *Boot) listFields() (requestCode, []any) {
 	return codeBoot, []any{
-		&r.Layers, &r.MountPoints, &r.Skeleton, &r.ListensForSSH, &r.SingleID, &r.OwnsKernel, &r.IsRestored,
+		&r.Layers, &r.MountPoints, &r.Skeleton, &r.ListensForSSH, &r.SingleID, &r.OwnsKernel, &r.IsRestored, &r.HasChanges,
 		&r.Limits.DiskBytes, &r.Limits.MemoryBytes, &r.Limits.ProcessCount, &r.Limits.CPUPercent,
 	}
 }
@@ -328,6 +331,7 @@ type Reply struct {
 	PID           int
 	TerminalIndex int
 	SocketCount   int
+	ScanState     int
 	Account       Account
 	Text          string
 	// Error is not empty if the request failed.
@@ -336,7 +340,7 @@ type Reply struct {
 }
 
 func (r *Reply) listFields() []any {
-	return []any{&r.PID, &r.TerminalIndex, &r.SocketCount, &r.Account, &r.Text, &r.Error}
+	return []any{&r.PID, &r.TerminalIndex, &r.SocketCount, &r.ScanState, &r.Account, &r.Text, &r.Error}
 }
 
 // RestoreFileTimes moves the file times from StartTime to EndTime back, so that StartTime

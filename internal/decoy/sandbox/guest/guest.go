@@ -89,6 +89,7 @@ type guest struct {
 	cron     cronState
 	recovery recoveryState
 	deltas   deltaState
+	scans    scanState
 }
 
 func (g *guest) handleRequest(request control.Request, descriptors []int) (reply control.Reply, err error) {
@@ -103,7 +104,9 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 	case *control.Save:
 		err = g.save(descriptors[0])
 	case *control.Snapshot:
-		err = g.writeArchive(descriptors[0], archiveWriter{showsReboot: true, mergedDirectory: request.MergedDirectory})
+		return g.writeSnapshot(request, descriptors[0])
+	case *control.TakeChanges:
+		return g.takeChanges(request)
 	case *control.SetDiskQuota:
 		err = g.setDiskQuota(*request)
 	case *control.CheckIdle:

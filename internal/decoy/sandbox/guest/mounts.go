@@ -17,6 +17,9 @@ const (
 	kernelMountFlags = dataMountFlags | unix.MS_NOEXEC
 )
 
+// stagingDirectory has the layers until the guest enters its root.
+const stagingDirectory = "/tmp"
+
 type fileSystem struct {
 	source  string
 	target  string
@@ -41,8 +44,8 @@ func formatTmpfsOptions(mode string, sizeBytes uint64) string {
 
 // rootDescriptors holds directories that no path in the sandbox reaches.
 type rootDescriptors struct {
-	// upper is the upper layer of the root's overlay.
-	upper int
+	// upper is the upper layer of the root's overlay, and topLayer the first of its lower ones.
+	upper, topLayer int
 	// synthetic and readOnlySynthetic are two mounts of the synthetic files.
 	synthetic, readOnlySynthetic int
 	// imageSys is the image's /sys, which has the files of package hardware.
@@ -57,7 +60,8 @@ func (g *guest) buildRoot(boot control.Boot, mounts map[string]int, archive io.R
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
 		return fmt.Errorf("make mounts private: %w", err)
 	}
-	if err := g.mountOverlay(boot, mounts, archive); err != nil {
+	archive, err := g.mountOverlay(boot, mounts, archive)
+	if err != nil {
 		return err
 	}
 	if err := mountDevices(mounts); err != nil {
@@ -78,7 +82,8 @@ func (g *guest) buildRoot(boot control.Boot, mounts map[string]int, archive io.R
 			return err
 		}
 	}
-	var errs [4]error
+	var errs [5]error
+	g.root.topLayer, errs[4] = openPath("../lower0")
 	g.root.upper, errs[0] = openPath("../upper")
 	g.root.synthetic, errs[1] = openPath("proc")
 	errs[2] = bindReadOnly("proc", "proc")
@@ -96,19 +101,23 @@ func (g *guest) buildRoot(boot control.Boot, mounts map[string]int, archive io.R
 			}
 		}
 	}
+	if boot.HasChanges {
+		if err := os.RemoveAll(nodeDirectory); err != nil {
+			return err
+		}
+	}
 	return g.mountSys(boot, mounts)
 }
 
-// mountOverlay makes a writable overlay of boot.Layers the working directory.
-func (g *guest) mountOverlay(boot control.Boot, mounts map[string]int, archive io.Reader) (err error) {
-	const stagingDirectory = "/tmp"
+// mountOverlay makes a writable overlay of boot.Layers the working directory. It returns the rest of archive.
+func (g *guest) mountOverlay(boot control.Boot, mounts map[string]int, archive io.Reader) (_ io.Reader, err error) {
 	for _, layer := range boot.Layers {
 		if _, isPrepared := mounts[layer]; isPrepared {
 			continue
 		}
 		mounts[layer], err = cloneTree(unix.AT_FDCWD, layer) // before stagingDirectory is covered
 		if err != nil {
-			return err
+			return nil, err
 		}
 		defer unix.Close(mounts[layer])
 	}
@@ -120,10 +129,10 @@ func (g *guest) mountOverlay(boot control.Boot, mounts map[string]int, archive i
 	}
 	staging := fileSystem{"tmpfs", stagingDirectory, "tmpfs", unix.MS_NODEV, formatTmpfsOptions("755", sizeBytes)}
 	if err := staging.mount(); err != nil {
-		return err
+		return nil, err
 	}
 	if err := os.Chdir(stagingDirectory); err != nil {
-		return err
+		return nil, err
 	}
 	var names []string
 	for index, layer := range boot.Layers {
@@ -139,10 +148,13 @@ func (g *guest) mountOverlay(boot control.Boot, mounts map[string]int, archive i
 	}
 	options := features + ",xino=off,upperdir=upper,workdir=work,lowerdir=" + strings.Join(names, ":")
 	overlay := fileSystem{"/dev/vda1", "root", "overlay", unix.MS_NODEV, options}
-	if err = errors.Join(err, os.Mkdir("upper", 0o755), os.Mkdir("work", 0o755)); err == nil && archive != nil {
+	if err = errors.Join(err, os.Mkdir("upper", 0o755), os.Mkdir("work", 0o755)); err == nil && boot.HasChanges {
+		archive, err = convertChanges(archive)
+	}
+	if err == nil && archive != nil {
 		err = g.restoreTree(archive, "upper")
 	}
-	return errors.Join(err, overlay.mount(), os.Chdir("root"))
+	return archive, errors.Join(err, overlay.mount(), os.Chdir("root"))
 }
 
 func (g *guest) bindSynthetic(source, target string) error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,6 +17,13 @@ const exitPollInterval = 5 * time.Millisecond
 var stalePatterns = []string{
 	"/run/sshd.pid", "/run/crond.pid", "/run/crond.reboot", "/run/systemd/units/*",
 	"/run/postgresql/.s.PGSQL.*", "/dev/shm/PostgreSQL.*", "/var/lib/postgresql/*/main/postmaster.pid",
+}
+
+func isStale(absolutePath string) bool {
+	return slices.ContainsFunc(stalePatterns, func(pattern string) bool {
+		isMatch, _ := filepath.Match(pattern, absolutePath) // the pattern is well-formed
+		return isMatch
+	})
 }
 
 func (g *guest) hasPrograms() bool {

@@ -98,14 +98,14 @@ func (g *guest) waitForScripts(timeout time.Duration) {
 	}
 }
 
-// answerWithoutMachine lets a program open files and Unix sockets, and size its buffers. Its other intercepted calls fail as they do without a listener.
+// answerWithoutMachine lets a program open and map files, open Unix sockets, and size its buffers. Its other intercepted calls fail as they do without a listener.
 func answerWithoutMachine(listener uintptr) {
 	var call control.Notification
 	if !control.CallListener(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, &call) {
 		return
 	}
 	answer := control.Response{ID: call.ID, NegativeErrno: -int32(unix.ENOSYS)}
-	if call.Number == unix.SYS_OPENAT || call.Number == unix.SYS_SYSINFO || call.Number == unix.SYS_SOCKET && call.Arguments[0] == unix.AF_UNIX {
+	if call.Number == unix.SYS_OPENAT || call.Number == unix.SYS_MMAP || call.Number == unix.SYS_SYSINFO || call.Number == unix.SYS_SOCKET && call.Arguments[0] == unix.AF_UNIX {
 		answer = control.Response{ID: call.ID, Flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
 	}
 	control.CallListener(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, &answer)

@@ -74,6 +74,7 @@ func (g *guest) reset() error {
 	}
 	g.recovery.closeListener()
 	clear(g.deltas.checkers)
+	g.scans = scanState{}
 	if err := g.killPrograms(); err != nil {
 		return err
 	}

@@ -75,6 +75,9 @@ func createEntry(archive io.Reader, root int, entry control.ArchiveEntry) (err e
 	case unix.S_IFLNK:
 		return unix.Symlink(entry.Target, entry.Path)
 	case unix.S_IFREG:
+		if entry.Target != "" {
+			return moveContents(entry)
+		}
 		return restoreContents(archive, entry)
 	case unix.S_IFDIR:
 		err = unix.Mkdir(entry.Path, 0o700)
@@ -107,10 +110,7 @@ func restoreContents(archive io.Reader, entry control.ArchiveEntry) error {
 		return err
 	}
 	defer file.Close()
-	if err = file.Truncate(int64(entry.Size)); err == nil && entry.IsAllocated && entry.Size > 0 {
-		err = unix.Fallocate(int(file.Fd()), 0, 0, int64(entry.Size))
-	}
-	for err == nil {
+	for err = setFileSize(file, entry); err == nil; {
 		var next extent
 		if err = binary.Read(archive, binary.LittleEndian, &next); next.Size == 0 {
 			break
@@ -118,6 +118,13 @@ func restoreContents(archive io.Reader, entry control.ArchiveEntry) error {
 		_, err = io.CopyN(io.NewOffsetWriter(file, next.Offset), archive, next.Size)
 	}
 	return err
+}
+
+func setFileSize(file *os.File, entry control.ArchiveEntry) error {
+	if err := file.Truncate(int64(entry.Size)); err != nil || !entry.IsAllocated || entry.Size == 0 {
+		return err
+	}
+	return unix.Fallocate(int(file.Fd()), 0, 0, int64(entry.Size))
 }
 
 // restoreAttributes changes the owner first, which clears the set-user-ID bit and capabilities.

@@ -10,7 +10,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -34,16 +33,11 @@ var archivedMounts = []string{"dev", "run"}
 // extent precedes each run of data of a regular file in an archive. The last one is empty.
 type extent struct{ Offset, Size int64 }
 
-// save answers control.Save.
-func (g *guest) save(pipe int) error {
+// save answers control.Save. No program runs meanwhile, so paths can be trusted.
+func (g *guest) save(pipe int) (err error) {
 	if err := g.checkIdle(); err != nil && !g.isShutDown {
 		return err
 	}
-	return g.writeArchive(pipe, archiveWriter{showsReboot: g.isShutDown})
-}
-
-// writeArchive completes w. No program runs meanwhile, so paths can be trusted.
-func (g *guest) writeArchive(pipe int, w archiveWriter) (err error) {
 	output, err := duplicateFile(pipe)
 	if err != nil {
 		return err
@@ -54,34 +48,12 @@ func (g *guest) writeArchive(pipe int, w archiveWriter) (err error) {
 	if err := unix.Stat(control.TerminalDirectory, &terminals); err != nil {
 		return os.NewSyscallError("stat", err)
 	}
-	w.terminalDevice, w.output, w.linkedPaths = terminals.Dev, bufio.NewWriterSize(output, archiveBufferSize), map[[2]uint64]string{}
-	w.upper, w.omitsStaleFiles = g.root.upper, w.showsReboot && g.hasPrograms()
-	if err = w.writeTree(g.root.upper, "."); err == nil && w.mergedDirectory != "" && !isHiddenByUpperLayer(g.root.upper, w.mergedDirectory) {
-		err = fmt.Errorf("the upper layer lacks the directory %s", w.mergedDirectory)
-	}
+	w := archiveWriter{output: bufio.NewWriterSize(output, archiveBufferSize), linkedPaths: map[[2]uint64]string{}, terminalDevice: terminals.Dev, showsReboot: g.isShutDown}
+	err = w.writeTree(g.root.upper, ".")
 	for _, name := range archivedMounts {
 		err = errors.Join(err, w.writeTree(unix.AT_FDCWD, "/"+name))
 	}
-	return errors.Join(err, w.leaseErr, w.output.Flush())
-}
-
-// isHiddenByUpperLayer reports whether a whiteout, another file or an opaque directory hides the layers' name, which upper lacks as a directory.
-func isHiddenByUpperLayer(upper int, name string) bool {
-	if enterDirectory(upper, ".") != nil {
-		return false
-	}
-	prefix := ""
-	for element := range strings.SplitSeq(name, "/") {
-		prefix = path.Join(prefix, element)
-		var status unix.Stat_t
-		if unix.Lstat(prefix, &status) != nil {
-			return false
-		}
-		if _, err := unix.Lgetxattr(prefix, opaqueAttribute, nil); err == nil || status.Mode&unix.S_IFMT != unix.S_IFDIR {
-			return true
-		}
-	}
-	return false
+	return errors.Join(err, w.output.Flush())
 }
 
 // checkIdle fails if the sandbox has state that is in no file.
@@ -122,44 +94,17 @@ type archiveWriter struct {
 	linkedPaths map[[2]uint64]string
 	// terminalDevice is the file system of control.TerminalDirectory, which is left out.
 	terminalDevice uint64
-	// showsReboot drops renamed device nodes, and omitsStaleFiles the matches of stalePatterns.
-	showsReboot, omitsStaleFiles bool
-	// treePath is the sandbox's path of the current tree.
-	treePath string
-	// subtreePaths lead from there to the working directory.
+	// showsReboot drops renamed device nodes.
+	showsReboot bool
+	// subtreePaths lead from the current tree to the working directory.
 	subtreePaths []string
-	upper        int
-	// mergedDirectory is that of control.Snapshot until it is written, and mergedRoot meanwhile.
-	mergedDirectory, mergedRoot string
-	// leaseErr is set if a file was left out, because a program holds a write lease on it.
-	leaseErr error
 }
 
 func (w *archiveWriter) writeTree(parent int, name string) error {
 	if err := enterDirectory(parent, name); err != nil {
 		return err
 	}
-	w.treePath = path.Join("/", name)
 	return errors.Join(w.writeFile("."), control.WriteArchiveEntry(w.output, control.ArchiveEntry{}))
-}
-
-// writeMergedDirectory reads through the overlay, and marks the result as opaque.
-func (w *archiveWriter) writeMergedDirectory() error {
-	if err := os.Chdir("/"); err != nil {
-		return err
-	}
-	w.mergedRoot, w.mergedDirectory = w.mergedDirectory, ""
-	err := w.writeFile(w.mergedRoot)
-	w.mergedRoot = ""
-	return errors.Join(err, enterDirectory(w.upper, "."))
-}
-
-func (w *archiveWriter) isStale(name string) bool {
-	absolutePath := path.Join(w.treePath, name)
-	return slices.ContainsFunc(stalePatterns, func(pattern string) bool {
-		isMatch, _ := path.Match(pattern, absolutePath) // the pattern is well-formed
-		return isMatch
-	})
 }
 
 func (w *archiveWriter) writeFile(name string) (err error) {
@@ -168,11 +113,8 @@ func (w *archiveWriter) writeFile(name string) (err error) {
 		return fmt.Errorf("stat %.200q: %w", name, err)
 	}
 	fileType, id := status.Mode&unix.S_IFMT, [2]uint64{status.Dev, status.Ino}
-	if status.Dev == w.terminalDevice || w.omitsStaleFiles && len(w.subtreePaths) == 0 && w.isStale(name) {
+	if status.Dev == w.terminalDevice {
 		return nil
-	}
-	if name == w.mergedDirectory && len(w.subtreePaths) == 0 && fileType == unix.S_IFDIR {
-		return w.writeMergedDirectory()
 	}
 	if fileType == unix.S_IFCHR && status.Rdev != 0 && (len(w.subtreePaths) > 0 || !isInitialDevice(name, status.Rdev)) { // 0 is a whiteout
 		if w.showsReboot {
@@ -186,15 +128,10 @@ func (w *archiveWriter) writeFile(name string) (err error) {
 	if status.Nlink > 1 && fileType != unix.S_IFDIR {
 		w.linkedPaths[id] = path.Join(path.Join(w.subtreePaths...), name)
 	}
-	entry := control.ArchiveEntry{
-		Path: name, Mode: int(status.Mode), UID: int(status.Uid), GID: int(status.Gid), Size: int(status.Size), IsAllocated: status.Blocks*512 >= status.Size,
-		Times: [4]int{int(status.Atim.Sec), int(status.Atim.Nsec), int(status.Mtim.Sec), int(status.Mtim.Nsec)},
-	}
+	entry := describeStatus(&status)
+	entry.Path = name
 	if entry.Attributes, err = readAttributes(name); err != nil {
 		return fmt.Errorf("read the attributes of %.200q: %w", name, err)
-	}
-	if name == w.mergedRoot && len(w.subtreePaths) == 0 {
-		entry.Attributes = append(entry.Attributes, opaqueAttribute, "y")
 	}
 	switch fileType {
 	case unix.S_IFDIR, unix.S_IFREG:
@@ -217,22 +154,16 @@ func isInitialDevice(name string, number uint64) bool {
 // writeContents writes the entry of a directory or a regular file, and what that holds.
 func (w *archiveWriter) writeContents(entry control.ArchiveEntry) error {
 	file, err := os.OpenFile(entry.Path, os.O_RDONLY|unix.O_NOATIME|unix.O_NONBLOCK, 0)
-	if errors.Is(err, unix.EWOULDBLOCK) { // The walk continues, so that the kernel ends all leases within one lease-break-time.
-		w.leaseErr = fmt.Errorf("a program holds a lease on %.200q", entry.Path)
-		return nil
-	}
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	var flags uint32
-	_ = accessInodeFlags(int(file.Fd()), unix.FS_IOC_GETFLAGS, &flags) // tmpfs may lack them
-	entry.Flags, entry.IsPartial = int(flags&tmpfsInodeFlags), entry.Mode&unix.S_IFMT == unix.S_IFDIR
+	entry.Flags, entry.IsPartial = readInodeFlags(int(file.Fd())), entry.Mode&unix.S_IFMT == unix.S_IFDIR
 	if err := control.WriteArchiveEntry(w.output, entry); err != nil {
 		return err
 	}
 	if !entry.IsPartial {
-		return w.writeExtents(file)
+		return writeExtents(w.output, file)
 	}
 	names, err := file.Readdirnames(0)
 	if err := errors.Join(err, file.Close()); err != nil {
@@ -282,48 +213,20 @@ func runInDirectory(directory string, run func() error) error {
 	return os.Chdir(strings.Repeat("../", 1+strings.Count(directory, "/")))
 }
 
-func (w *archiveWriter) writeExtents(file *os.File) error {
+func writeExtents(output io.Writer, file *os.File) error {
 	for end := int64(0); ; {
 		start, err := file.Seek(end, unix.SEEK_DATA)
 		if errors.Is(err, unix.ENXIO) {
-			return binary.Write(w.output, binary.LittleEndian, extent{})
+			return binary.Write(output, binary.LittleEndian, extent{})
 		}
 		if err == nil {
 			end, err = file.Seek(start, unix.SEEK_HOLE)
 		}
-		if err := errors.Join(err, binary.Write(w.output, binary.LittleEndian, extent{start, end - start})); err != nil {
+		if err := errors.Join(err, binary.Write(output, binary.LittleEndian, extent{start, end - start})); err != nil {
 			return err
 		}
-		if _, err := io.CopyN(w.output, io.NewSectionReader(file, start, end-start), end-start); err != nil {
+		if _, err := io.CopyN(output, io.NewSectionReader(file, start, end-start), end-start); err != nil {
 			return err
 		}
 	}
-}
-
-// accessInodeFlags passes exemptionMark, so that the call is not intercepted.
-func accessInodeFlags(descriptor int, request uintptr, flags *uint32) error {
-	if _, _, errno := unix.Syscall6(unix.SYS_IOCTL, uintptr(descriptor), request, uintptr(unsafe.Pointer(flags)), exemptionMark, 0, 0); errno != 0 {
-		return os.NewSyscallError("ioctl", errno)
-	}
-	return nil
-}
-
-// attributeBuffer has the kernel's maximum size of a value and of a list of names.
-var attributeBuffer [64 << 10]byte
-
-// readAttributes leaves out the labels of the host's security module.
-func readAttributes(name string) (attributes []string, err error) {
-	size, err := unix.Llistxattr(name, attributeBuffer[:])
-	if err != nil {
-		return nil, err
-	}
-	for key := range strings.SplitSeq(string(attributeBuffer[:size]), "\x00") {
-		if strings.HasPrefix(key, "user.") || strings.HasPrefix(key, "system.") || key == "security.capability" {
-			if size, err = unix.Lgetxattr(name, key, attributeBuffer[:]); err != nil {
-				return nil, err
-			}
-			attributes = append(attributes, key, string(attributeBuffer[:size]))
-		}
-	}
-	return attributes, nil
 }

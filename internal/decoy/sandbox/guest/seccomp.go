@@ -155,6 +155,9 @@ func buildSeccompFilter(architecture, interceptAction uint32, ownsKernel bool) [
 	for _, number := range []uint32{unix.SYS_MQ_OPEN, unix.SYS_MSGGET, unix.SYS_SEMGET, unix.SYS_SHMGET, unix.SYS_SCHED_GETAFFINITY, unix.SYS_UNAME} {
 		filter = append(filter, jump(unix.BPF_JEQ, number, 0, 1), intercept)
 	}
+	// A write through a shared mapping changes no time of its file, so a scan must be told.
+	filter = append(filter, jump(unix.BPF_JEQ, unix.SYS_MMAP, 0, 5), load(firstArgumentOffset+3*argumentSize),
+		jump(unix.BPF_JSET, unix.MAP_ANONYMOUS, 2, 0), jump(unix.BPF_JSET, unix.MAP_SHARED, 0, 1), intercept, allow)
 	// Each bash sorts its builtins, for which qsort calls sysinfo only to choose an algorithm. Their count is
 	// then still in the register of a second argument. That call fails at no cost, and shows nothing of the host.
 	const builtinCount = 76

@@ -69,6 +69,8 @@ type Handler struct {
 	timeCorrection atomic.Pointer[TimeCorrection]
 	hiddenUsage    atomic.Pointer[DiskUsage]
 
+	mappings mappedFiles
+
 	destinationStart sync.Once
 	destinationCalls *rate.Limiter
 
@@ -231,7 +233,7 @@ func (h *Handler) answerNotification(raw syscall.RawConn, listener uintptr) {
 		_ = raw.Control(func(listener uintptr) { control.CallListener(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, &result) }) // fails once the sandbox has ended
 	}
 	switch call.Number {
-	case unix.SYS_UNAME, unix.SYS_SCHED_GETAFFINITY, unix.SYS_SYSINFO, unix.SYS_GETRANDOM, control.ReadlinkNumber:
+	case unix.SYS_MMAP, unix.SYS_UNAME, unix.SYS_SCHED_GETAFFINITY, unix.SYS_SYSINFO, unix.SYS_GETRANDOM, control.ReadlinkNumber:
 		answer() // Each shell or interpreter makes such a call, which runs no hook.
 	default:
 		go answer() // It lasts while a thread of the sandbox waits, so the process limit bounds the goroutines.
@@ -241,6 +243,9 @@ func (h *Handler) answerNotification(raw syscall.RawConn, listener uintptr) {
 // decideCall never lets syslog continue, which would read the host's kernel log.
 func (h *Handler) decideCall(call notification, isPending func() bool) response {
 	switch call.Number {
+	case unix.SYS_MMAP:
+		h.mappings.addFile(call.PID, int32(call.Arguments[4]))
+		return continueResponse
 	case unix.SYS_SOCKET, unix.SYS_SOCKETPAIR:
 		if call.Arguments[0] == unix.AF_UNIX {
 			break

@@ -1,0 +1,56 @@
+package control
+
+// MaxPendingBytes bounds the changes that a guest keeps for TakeChanges.
+const MaxPendingBytes = 8 << 20
+
+// OverBudgetPrefix begins the error of a scan that has exceeded a bound.
+const OverBudgetPrefix = "the scan exceeds its budget: "
+
+// ScanOptions is common to TakeChanges and Snapshot.
+type ScanOptions struct {
+	// DropsBaseline makes every file new. A scan after an error needs it.
+	DropsBaseline bool
+	// MappedInodes has varints: the inode numbers that programs have mapped for writing since the previous request.
+	// Such writes leave no trace in a file's status. If that list is incomplete, ReadsAllFiles is set.
+	MappedInodes  []byte
+	ReadsAllFiles bool
+	// ClockTick is 0 if each change that follows a stat has another change time. Otherwise those times are rounded to it.
+	ClockTick int
+}
+
+func (o *ScanOptions) listFields() []any {
+	return []any{&o.DropsBaseline, &o.MappedInodes, &o.ReadsAllFiles, &o.ClockTick}
+}
+
+// TakeChanges is answered with a part of the series of FileChange since the previous one in Reply.Text, and with Reply.ScanState.
+type TakeChanges struct {
+	ScanOptions
+	// IsContinued asks for the next part, without a scan.
+	IsContinued bool
+	// NeedsInstant makes the result a state that all files had at once. Otherwise only the directories have one.
+	NeedsInstant bool
+}
+
+func (r *TakeChanges) listFields() (requestCode, []any) {
+	return codeTakeChanges, append(r.ScanOptions.listFields(), &r.IsContinued, &r.NeedsInstant)
+}
+
+// Bits of Reply.ScanState.
+const (
+	// HasMoreChanges asks for TakeChanges.IsContinued.
+	HasMoreChanges = 1 << iota
+	// IsUnstable reports that programs changed files during each pass. The changes need those of another scan.
+	IsUnstable
+)
+
+// Snapshot carries a pipe, which gets a series of FileChange that creates all files. It is answered with Reply.ScanState.
+// It also scans, so the next result of TakeChanges continues both this series and the previous result.
+type Snapshot struct {
+	ScanOptions
+	// TemplateDirectory, unless it is empty, is written with the files that the top layer has in it. It is relative to the root.
+	TemplateDirectory string
+}
+
+func (r *Snapshot) listFields() (requestCode, []any) {
+	return codeSnapshot, append(r.ScanOptions.listFields(), &r.TemplateDirectory)
+}

@@ -1,0 +1,257 @@
+package guest
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/decoy/sandbox/control"
+)
+
+// journal/slot-scan.md explains why a scan finds every write.
+
+const (
+	// passLimit is the number of passes of a scan that may find changes.
+	passLimit = 4
+	// maxReadBytes bounds what a scan for a record hashes. That takes about 150 ms.
+	maxReadBytes = 512 << 20
+	// changePartSize fits into a reply.
+	changePartSize = 128 << 10
+)
+
+// scanState is the guest's part in records and snapshots.
+type scanState struct {
+	// baseline is nil before the first scan.
+	baseline     *scanner
+	mappedInodes map[uint64]bool
+}
+
+// node is a file as the reader of the changes has it.
+type node struct {
+	id       uint64
+	fileType uint32
+	// isRecent is set if the file can change again without another changeTime.
+	changeTime int64
+	isRecent   bool
+	// entryHash covers the attributes, except the access time.
+	entryHash uint64
+	// scanNumber is that of the latest scan that has completed the node, and snapshotNumber that of the latest whose snapshot has it.
+	scanNumber, snapshotNumber uint64
+	isReachable                bool
+	// blocks lists those of a regular file that are not all zeros, in order.
+	blocks []blockHash
+	// names is the listing of a directory at changeTime. children lacks those that are not stored.
+	names    []string
+	children map[string]*node
+}
+
+type inodeKey struct{ device, inode uint64 }
+
+// scanner compares the writable file systems with their state at its previous scan, while programs run.
+type scanner struct {
+	nodes  map[inodeKey]*node
+	roots  []*node
+	nextID uint64
+	seed   maphash.Seed
+	// pending has the changes that no reply has had. It is void once pendingErr is set.
+	pending    []byte
+	pendingErr error
+	// hasRemovals is set if a node may be unreachable.
+	hasRemovals bool
+	scanNumber  uint64
+	scanPass
+}
+
+// scanPass is the state of the current scan.
+type scanPass struct {
+	control.ScanOptions
+	mappedInodes map[uint64]bool
+	needsInstant bool
+	// snapshot is nil unless the scan writes one. keepsChanges is false if no earlier record or snapshot needs pending.
+	snapshot     *bufio.Writer
+	snapshotErr  error
+	keepsChanges bool
+	// leaseErr is set if a file was left out, because a program holds a write lease on it.
+	leaseErr  error
+	readBytes int64
+	// needsPass is set by a change that asks for another pass, and needsTick by a change time that may be repeated.
+	needsPass, needsTick bool
+	// tickTime is the lowest change time that a file can get during the pass.
+	tickTime int64
+	// tree is the root that is being scanned.
+	tree    uint64
+	encoded []byte
+}
+
+type scanRoot struct {
+	id     uint64
+	parent int
+	name   string
+}
+
+func newScanner(firstID uint64) *scanner {
+	return &scanner{nodes: map[inodeKey]*node{}, nextID: firstID, seed: maphash.MakeSeed()}
+}
+
+func (g *guest) beginScan(options control.ScanOptions) *scanner {
+	state := &g.scans
+	if state.mappedInodes == nil {
+		state.mappedInodes = map[uint64]bool{}
+	}
+	for list := options.MappedInodes; len(list) > 0; {
+		inode, size := binary.Uvarint(list)
+		state.mappedInodes[inode], list = true, list[size:]
+	}
+	if state.baseline == nil || options.DropsBaseline {
+		state.baseline = newScanner(control.RunNode + 1)
+	}
+	state.baseline.scanPass = scanPass{ScanOptions: options, mappedInodes: state.mappedInodes, keepsChanges: true}
+	return state.baseline
+}
+
+func (g *guest) listScanRoots() []scanRoot {
+	return []scanRoot{{control.UpperNode, g.root.upper, "."}, {control.DeviceNode, unix.AT_FDCWD, "/dev"}, {control.RunNode, unix.AT_FDCWD, "/run"}}
+}
+
+// takeChanges answers control.TakeChanges.
+func (g *guest) takeChanges(request *control.TakeChanges) (reply control.Reply, err error) {
+	s := g.scans.baseline
+	if !request.IsContinued {
+		s = g.beginScan(request.ScanOptions)
+		s.needsInstant = request.NeedsInstant
+		if reply.ScanState, err = s.scanTrees(g.listScanRoots()); err != nil {
+			g.scans.baseline = nil
+			return reply, err
+		}
+	}
+	size := min(len(s.pending), changePartSize)
+	if reply.Text, s.pending = string(s.pending[:size]), s.pending[size:]; len(s.pending) > 0 {
+		reply.ScanState |= control.HasMoreChanges
+	} else {
+		s.pending = nil
+	}
+	return reply, nil
+}
+
+// writeSnapshot answers control.Snapshot.
+func (g *guest) writeSnapshot(request *control.Snapshot, pipe int) (reply control.Reply, _ error) {
+	s := g.beginScan(request.ScanOptions)
+	file, err := duplicateFile(pipe)
+	if err != nil {
+		return reply, err
+	}
+	defer file.Close()
+	output := bufio.NewWriterSize(file, archiveBufferSize)
+	s.snapshot, s.keepsChanges, s.needsInstant = output, !request.DropsBaseline, true
+	defer func() { s.snapshot = nil }()
+	if reply.ScanState, err = s.scanTrees(g.listScanRoots()); err != nil {
+		return reply, err
+	}
+	if request.TemplateDirectory != "" {
+		template := newScanner(control.TemplateNode + 1)
+		template.snapshot = output
+		template.emitChange(control.FileChange{Kind: control.SetTemplate, Name: request.TemplateDirectory}, true, nil)
+		if _, err := template.scanTrees([]scanRoot{{control.TemplateNode, g.root.topLayer, request.TemplateDirectory}}); err != nil {
+			return reply, err
+		}
+	}
+	return reply, output.Flush()
+}
+
+// scanTrees repeats its pass until one finds each directory as the previous one did, since a rename can hide a file from a pass.
+func (s *scanner) scanTrees(roots []scanRoot) (scanState int, err error) {
+	defer func() { err = errors.Join(err, os.Chdir("/")) }()
+	s.scanNumber++
+	for passCount := 0; passCount < passLimit; {
+		s.needsPass, s.needsTick, s.roots, s.tickTime = false, false, s.roots[:0], s.readTickTime()
+		for _, root := range roots {
+			if err := s.scanRoot(root); err != nil {
+				return 0, err
+			}
+		}
+		switch {
+		case s.leaseErr != nil:
+			return 0, s.leaseErr
+		case s.needsPass:
+			passCount++
+		case s.needsTick:
+			time.Sleep(time.Millisecond)
+		default:
+			s.forgetUnreachableNodes()
+			return 0, s.getScanError()
+		}
+	}
+	return control.IsUnstable, nil
+}
+
+// getScanError ends a scan between two nodes. Only the scan for a record depends on pending.
+func (s *scanner) getScanError() error {
+	if s.snapshot != nil {
+		return s.snapshotErr
+	}
+	if s.readBytes > maxReadBytes {
+		s.dropPending(fmt.Errorf("%sthe changed files have more than %d bytes", control.OverBudgetPrefix, maxReadBytes))
+	}
+	return s.pendingErr
+}
+
+func (s *scanner) dropPending(cause error) {
+	if s.pendingErr == nil {
+		s.pending, s.pendingErr = nil, cause
+	}
+}
+
+// isNewInSnapshot reports whether a snapshot needs all of owner, instead of its differences.
+func (s *scanner) isNewInSnapshot(owner *node) bool {
+	return s.snapshot != nil && owner != nil && owner.snapshotNumber != s.scanNumber
+}
+
+// emitChange takes a part of the present state of owner, which may be nil. isDifferent is set if the baseline lacked it.
+func (s *scanner) emitChange(change control.FileChange, isDifferent bool, owner *node) {
+	if !isDifferent && !s.isNewInSnapshot(owner) {
+		return
+	}
+	s.encoded = control.AppendFileChange(s.encoded[:0], change)
+	if s.snapshot != nil {
+		_, s.snapshotErr = s.snapshot.Write(s.encoded) // An error is repeated.
+	}
+	if !isDifferent {
+		return
+	}
+	s.needsPass = s.needsPass || s.needsInstant && s.tree == control.UpperNode
+	if !s.keepsChanges || s.pendingErr != nil {
+		return
+	}
+	if s.pending = append(s.pending, s.encoded...); len(s.pending) > control.MaxPendingBytes {
+		s.dropPending(fmt.Errorf("%sthe changes have more than %d bytes", control.OverBudgetPrefix, control.MaxPendingBytes))
+	}
+}
+
+// forgetUnreachableNodes follows a pass without changes of directories.
+func (s *scanner) forgetUnreachableNodes() {
+	if !s.hasRemovals {
+		return
+	}
+	s.hasRemovals = false
+	for unvisited := append([]*node(nil), s.roots...); len(unvisited) > 0; unvisited = unvisited[1:] {
+		if next := unvisited[0]; !next.isReachable {
+			next.isReachable = true
+			for _, child := range next.children {
+				unvisited = append(unvisited, child)
+			}
+		}
+	}
+	for key, known := range s.nodes {
+		if !known.isReachable {
+			delete(s.nodes, key)
+			s.emitChange(control.FileChange{Kind: control.ForgetNode, Node: known.id}, true, nil)
+		}
+		known.isReachable = false
+	}
+}

@@ -1,0 +1,104 @@
+package guest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"math"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/decoy/sandbox/control"
+)
+
+const blockSize = 4 << 10
+
+type blockHash struct {
+	offset int64
+	hash   uint64
+}
+
+// The buffers are static, so that a guest which never scans does not touch their pages.
+var (
+	readBuffer [128 << 10]byte
+	zeroBlock  [blockSize]byte
+)
+
+// scanFile reads up to the size in status. A write that extends the file later has another change time.
+func (s *scanner) scanFile(parent *openDirectory, name string, status *unix.Stat_t, known *node) error {
+	descriptor, err := s.openEntry(parent.descriptor, name, getInodeKey(status))
+	if err != nil {
+		return err
+	}
+	defer unix.Close(descriptor)
+	// A write sets the change time first, and then copies its data. It holds a lock meanwhile, for which this call waits.
+	_, _ = unix.Seek(descriptor, 0, unix.SEEK_DATA)
+	if err := unix.Fstat(descriptor, status); err != nil {
+		return fmt.Errorf("stat %.200q: %w", name, err)
+	}
+	entry, err := describeOpenFile(descriptor, status)
+	if err != nil {
+		return s.convertError(err, "describe", name)
+	}
+	s.emitEntry(known, entry)
+	if err := s.compareBlocks(descriptor, status.Size, known); err != nil {
+		err = fmt.Errorf("read %.200q: %w", name, err)
+		s.dropPending(err) // It has a part of the file.
+		return err
+	}
+	return nil
+}
+
+// compareBlocks treats a block of zeros as a hole.
+func (s *scanner) compareBlocks(descriptor int, size int64, known *node) error {
+	previous := known.blocks
+	blocks := make([]blockHash, 0, len(previous))
+	clearBlocksBefore := func(offset int64) {
+		for len(previous) > 0 && previous[0].offset < offset {
+			start, end := previous[0].offset, previous[0].offset
+			for len(previous) > 0 && previous[0].offset == end && end < offset {
+				previous, end = previous[1:], end+blockSize
+			}
+			if start < size {
+				s.emitChange(control.FileChange{Kind: control.ClearData, Node: known.id, Offset: int(start), Size: int(end - start)}, true, known)
+			}
+		}
+	}
+	for offset := int64(0); offset < size; {
+		start, err := unix.Seek(descriptor, offset, unix.SEEK_DATA)
+		if errors.Is(err, unix.ENXIO) || err == nil && start >= size {
+			break
+		} else if err != nil {
+			return err
+		}
+		offset = start - start%blockSize
+		data := readBuffer[:min(int64(len(readBuffer)), size-offset)]
+		readSize, err := unix.Pread(descriptor, data, offset)
+		if err != nil {
+			return err
+		}
+		clear(data[readSize:]) // A program has truncated the file.
+		if s.readBytes += int64(len(data)); s.snapshot == nil && s.getScanError() != nil {
+			return s.pendingErr
+		}
+		for ; len(data) > 0; data, offset = data[min(blockSize, len(data)):], offset+int64(min(blockSize, len(data))) {
+			block := data[:min(blockSize, len(data))]
+			if bytes.Equal(block, zeroBlock[:len(block)]) {
+				continue
+			}
+			clearBlocksBefore(offset)
+			current := blockHash{offset, maphash.Bytes(s.seed, block)}
+			isDifferent := len(previous) == 0 || previous[0] != current
+			if blocks = append(blocks, current); len(previous) > 0 && previous[0].offset == offset {
+				previous = previous[1:]
+			}
+			if isDifferent || s.snapshot != nil {
+				s.emitChange(control.FileChange{Kind: control.WriteData, Node: known.id, Offset: int(offset), Data: block}, isDifferent, known)
+			}
+		}
+	}
+	clearBlocksBefore(math.MaxInt64)
+	known.blocks = blocks
+	return nil
+}
