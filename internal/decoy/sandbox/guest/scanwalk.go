@@ -106,8 +106,7 @@ func (s *scanner) roundTime(value unix.Timespec) int64 {
 
 // convertError takes the error of a call that precedes any change of a node.
 func (s *scanner) convertError(err error, operation, name string) error {
-	switch err {
-	case unix.ENOENT, unix.ENOTDIR, unix.ELOOP, unix.ENXIO, unix.EINVAL:
+	if slices.Contains([]error{unix.ENOENT, unix.ENOTDIR, unix.ELOOP, unix.ENXIO, unix.EINVAL}, err) {
 		return errMoved
 	}
 	return fmt.Errorf("%s %.200q: %w", operation, name, err)
