@@ -23,7 +23,7 @@ A test of 10,000 layouts checks that no machine is a majority, and that no visit
 
 ## Upgrade
 
-The visits that an earlier release has stored are on its owners. Settings without `owner_rule` therefore keep the earlier rule. If the rules differ, the leading controller stores the next version,
+The visits that an earlier release has stored are on its owners. Settings whose compressed inventory lacks the comment `owner rule 1` therefore keep the earlier rule. If the rules differ, the leading controller stores the next version,
 in which those are former owners, and the visits move as after any change. The alternative, that each proxy treats the earlier owners as former for `return_ttl` after each start, needs no controller.
 But the outage of the shared machine would then stop visits after every restart of a proxy, also in a deployment that never had the earlier rule.
 

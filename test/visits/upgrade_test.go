@@ -6,8 +6,10 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -174,4 +176,45 @@ func checkOwnersOfRelease(t *testing.T, agentCount int) {
 	}
 	c.RunCLI(t, "health", "--wait", "1m")
 	expectFiles(1)
+}
+
+// A node of the release caches the settings that the new controllers have upgraded, and starts the new build with that copy.
+func TestVisitsOfTheReleaseMoveIfTheControllersAreUpgradedFirst(t *testing.T) {
+	t.Parallel()
+	testenv.ReserveCores(t, labtest.LabCoreCount)
+	binary, installedPath := labtest.Build(t), filepath.Join(filepath.Dir(labtest.Build(t)), "installed")
+	install := func(source string) {
+		testenv.RequireNoError(t, exec.Command("cp", "--remove-destination", source, installedPath).Run())
+	}
+	install(getReleaseBinary("5e986ed4"))
+	c := startDetachedLab(t, installedPath, t.TempDir(), "up", "--agents=1", "--full=1", "--cheap=ssh=1")
+	status, err := c.Status()
+	testenv.RequireNoError(t, err)
+	readVersion := func(name string) float64 {
+		version, err := monitor.SumGauge(c.RunCLI(t, "metrics", name), "settings_version")
+		testenv.RequireNoError(t, err)
+		return version
+	}
+	restartNodes := func(areControllers bool) {
+		for _, action := range []func(string) error{c.Kill, c.Restart} {
+			for _, node := range status.Nodes {
+				if strings.HasPrefix(node.Name, "controller-") == areControllers {
+					testenv.RequireNoError(t, action(node.Name))
+				}
+			}
+		}
+	}
+	firstVersion := readVersion("switch-1")
+	install(binary)
+	restartNodes(true)
+	testenv.WaitUntil(t, "the release's nodes have the upgraded settings", func() bool {
+		return min(readVersion("switch-1"), readVersion("proxy-1"), readVersion("proxy-2"), readVersion("agent-1")) > firstVersion
+	})
+	restartNodes(false)
+	c.RunCLI(t, "health", "--wait", "2m")
+	c.newVisitor(t, "ssh").expectOnce("echo kept > /tmp/f", "")
+	testenv.WaitUntil(t, "a witness has the write", func() bool {
+		size, _ := monitor.SumGauge(slices.Concat(c.RunCLI(t, "metrics", "switch-1"), c.RunCLI(t, "metrics", "proxy-2")), "visit_stored_bytes")
+		return size > 0
+	})
 }

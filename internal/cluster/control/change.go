@@ -30,7 +30,7 @@ type Change struct {
 // parsed inventory is previous.
 func (c Change) BuildSettings(current Settings, previous *config.Deployment, now time.Time) (Settings, error) {
 	next := Settings{Version: max(current.Version+1, now.Unix()), Inventory: current.Inventory, Files: current.Files, Rules: current.Rules}
-	next.Revocations, next.OwnerRule = current.Revocations.Merge(c.Revocations), currentOwnerRule
+	next.Revocations = current.Revocations.Merge(c.Revocations)
 	if err := c.Revocations.Validate(now); err != nil {
 		return Settings{}, err
 	}
@@ -43,7 +43,13 @@ func (c Change) BuildSettings(current Settings, previous *config.Deployment, now
 		if deployment, err = config.Parse(previous.Path, c.Inventory); err != nil {
 			return Settings{}, err
 		}
-		next.Inventory, next.Files = compressBytes(c.Inventory), c.Files
+		next.Inventory, next.Files = compressInventory(c.Inventory), c.Files
+	} else if current.usesEarlierOwnerRule() {
+		source, err := current.readInventory()
+		if err != nil {
+			return Settings{}, err
+		}
+		next.Inventory = compressInventory(source)
 	}
 	if c.Rules != nil {
 		next.Rules = c.Rules

@@ -13,9 +13,6 @@ import (
 // formerOwnersMargin covers the distribution of a change, and the error of a proxy's clock.
 const formerOwnersMargin = time.Hour
 
-// currentOwnerRule is the version of config.Deployment.ListVisitOwners.
-const currentOwnerRule = 1
-
 // FormerOwners tells a proxy that starts after a change of the agents where the
 // visits from before that change are recorded.
 type FormerOwners struct {
@@ -57,7 +54,7 @@ func (s Settings) ListFormerOwners(now time.Time) (listed []FormerOwners) {
 // of the earlier rule are former ones. isNeeded is false if the rules select the same owners.
 func (s Settings) UpgradeOwnerRule(deployment *config.Deployment, now time.Time) (next Settings, isNeeded bool, err error) {
 	upgraded := *deployment
-	if upgraded.UsesEarlierOwnerRule = false; s.OwnerRule == currentOwnerRule || upgraded.ListVisitOwners().IsEqual(deployment.ListVisitOwners()) {
+	if upgraded.UsesEarlierOwnerRule = false; !s.usesEarlierOwnerRule() || upgraded.ListVisitOwners().IsEqual(deployment.ListVisitOwners()) {
 		return s, false, nil
 	}
 	next, err = Change{}.BuildSettings(s, deployment, now)

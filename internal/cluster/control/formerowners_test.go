@@ -89,7 +89,7 @@ func TestOwnersOfAnEarlierReleaseBecomeFormerOwners(t *testing.T) {
 	for agentCount, expectedChange := range map[int]bool{1: true, 2: false, 3: false} {
 		settings, err := ReadSettings(parseWithAgents(t, agentCount))
 		testenv.RequireNoError(t, err)
-		settings.OwnerRule = 0
+		settings.Inventory = compressBytes(parseWithAgents(t, agentCount).Source)
 		earlier, err := settings.ParseInventory(config.FileName)
 		testenv.RequireNoError(t, err)
 		next, isNeeded, err := settings.UpgradeOwnerRule(earlier, time.Now())

@@ -69,7 +69,7 @@ type Member struct {
 // controllers until ctx ends.
 func Join(ctx context.Context, deployment *config.Deployment, credentials *pki.Credentials, node config.Node) (*Member, error) {
 	member := &Member{cachePath: filepath.Join(node.Directory, CacheFileName), local: deployment, node: node}
-	local := State{Settings: Settings{Inventory: compressBytes(deployment.Source), OwnerRule: currentOwnerRule}, Deployment: deployment, Table: flowtable.Compile(deployment, nil, nil)}
+	local := State{Settings: Settings{Inventory: compressInventory(deployment.Source)}, Deployment: deployment, Table: flowtable.Compile(deployment, nil, nil)}
 	state, err := restoreState(member.cachePath, local)
 	if err != nil {
 		slog.Warn("ignoring the cached cluster state", "path", member.cachePath, "error", err)
@@ -223,7 +223,7 @@ func (s State) getReport() Report {
 // returns s unchanged.
 func (s State) applyUpdate(update Update) (State, error) {
 	if update.Settings != nil && update.Settings.Version > s.Version {
-		if !bytes.Equal(update.Settings.Inventory, s.Inventory) || !slices.Equal(update.Settings.Drained, s.Drained) || update.Settings.OwnerRule != s.OwnerRule {
+		if !bytes.Equal(update.Settings.Inventory, s.Inventory) || !slices.Equal(update.Settings.Drained, s.Drained) {
 			deployment, err := update.Settings.DecodeInventory(s.Deployment.Path, update.CompiledInventory)
 			if err != nil {
 				return s, err

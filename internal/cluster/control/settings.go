@@ -40,13 +40,11 @@ type Settings struct {
 	Lineage      Lineage         `json:"lineage,omitzero"`
 	History      History         `json:"history,omitzero"`
 	ChangeTimes  ChangeTimes     `json:"change_times,omitzero"`
-	// OwnerRule is currentOwnerRule, or 0 for config.Deployment.UsesEarlierOwnerRule.
-	OwnerRule int `json:"owner_rule,omitempty"`
 }
 
 // ReadSettings returns the settings in the local files, validated.
 func ReadSettings(deployment *config.Deployment) (Settings, error) {
-	settings := Settings{Inventory: compressBytes(deployment.Source), Rules: rules.DefaultFile, OwnerRule: currentOwnerRule}
+	settings := Settings{Inventory: compressInventory(deployment.Source), Rules: rules.DefaultFile}
 	if deployment.Rules == "" {
 		return settings, nil
 	}
@@ -114,7 +112,7 @@ func (s Settings) readInventory() ([]byte, error) {
 }
 
 func (s Settings) markDrained(deployment *config.Deployment) {
-	deployment.DrainedCells, deployment.UsesEarlierOwnerRule = s.listDrainedCells(deployment), s.OwnerRule == 0
+	deployment.DrainedCells, deployment.UsesEarlierOwnerRule = s.listDrainedCells(deployment), s.usesEarlierOwnerRule()
 	for decoy := range deployment.AllDecoys() {
 		decoy.Drained = decoy.Drained || slices.Contains(s.Drained, decoy.Name)
 	}
