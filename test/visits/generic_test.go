@@ -3,6 +3,7 @@ package visits
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"testing"
@@ -30,16 +31,7 @@ func (v visitor) waitForCloses() {
 	}
 }
 
-func startRedisWithoutReadOnly(t *testing.T) visitor {
-	testenv.RequireProgram(t, "redis-server")
-	attachment, err := lab.LoadAttachment("../../examples/attach/redis.yaml")
-	testenv.RequireNoError(t, err)
-	framing := attachment.Protocols["redis"]
-	framing.ReadOnly = ""
-	attachment.Protocols["redis"] = framing
-	c := startCluster(t, lab.Options{CheapCounts: map[string]int{"redis": 1}, Attachment: attachment, Rules: []byte(evalRules)})
-	return c.newVisitor(t, "redis")
-}
+func startRedisWithoutReadOnly(t *testing.T) visitor { return startRedisVisit(t, "") }
 
 func TestOverlappingGenericConnectionsWithoutReadOnlyStayOpen(t *testing.T) {
 	t.Parallel()
@@ -188,25 +180,52 @@ func TestKnownIssueOfAnExpiryThatOnlyAnOverlappingConnectionSaw(t *testing.T) {
 	expectEqual(t, v.runRedis(`EVAL "return redis.call('exists', 'lock')" 0`), ":1")
 }
 
-// The fixes of connectors-4 and connectors-5 keep these visits on their server, which they left before.
-func TestKnownIssueOfHarmlessInputsThatPreventAVisitsHandoff(t *testing.T) {
-	t.Parallel()
+// startRedisVisit has a full host for one visit.
+func startRedisVisit(t *testing.T, readOnly string) visitor {
 	testenv.RequireProgram(t, "redis-server")
 	attachment, err := lab.LoadAttachment("../../examples/attach/redis.yaml")
 	testenv.RequireNoError(t, err)
-	v := startCluster(t, lab.Options{CheapCounts: map[string]int{"redis": 1}, Attachment: attachment, Rules: []byte(evalRules)}).newVisitor(t, "redis")
-	expectEqual(t, v.runRedis("SET key value"), "+OK")
-	v.waitForCloses()
-	v.runRedis("INFO")
-	v.waitForCloses()
-	expectContains(t, v.runRedis(countList), "-NOPERM")
+	framing := attachment.Protocols["redis"]
+	framing.ReadOnly = readOnly
+	attachment.Protocols["redis"] = framing
+	return startCluster(t, lab.Options{CheapCounts: map[string]int{"redis": 1}, Attachment: attachment, Rules: []byte(evalRules)}).newVisitor(t, "redis")
+}
 
-	scanner := v.withSource(1)
-	probe := scanner.dial(1)[0]
-	fmt.Fprint(probe, "help")
-	testenv.RequireNoError(t, probe.(*net.TCPConn).CloseWrite())
-	readAvailable(probe, clientTimeout)
-	probe.Close()
-	scanner.waitForCloses()
-	expectContains(t, scanner.runRedis(countList), "-NOPERM")
+// sendAndHalfClose returns all that the server sends on a connection with one write.
+func (v visitor) sendAndHalfClose(t *testing.T, data string) string {
+	socket := v.dial(1)[0]
+	defer socket.Close()
+	fmt.Fprint(socket, data)
+	testenv.RequireNoError(t, socket.(*net.TCPConn).CloseWrite())
+	replies, err := io.ReadAll(socket)
+	testenv.RequireNoError(t, err)
+	return string(replies)
+}
+
+func TestHarmlessInputsDoNotPreventAVisitsHandoff(t *testing.T) {
+	t.Parallel()
+	v := startRedisVisit(t, "^(PING|INFO|PTTL)")
+
+	t.Log("a read that names a written key is compared although its reply is volatile")
+	other := v.withSource(1)
+	expectEqual(t, other.runRedis("SET lock value EX 600"), "+OK")
+	other.waitForCloses()
+	other.runRedis("PTTL lock")
+	other.waitForCloses()
+	other.runRedis("PTTL lock")
+	other.waitForCloses()
+	expectContains(t, other.runRedis(countList), "-NOPERM")
+
+	for _, data := range []string{"help", "RPUSH list a\r\nINFO server\r\n", "\x16\x03\x01\x02\x00\x01", "INFO\r\nQUIT\r\n", "INFO\r\n", "RPUSH list b\r\nRPUSH list c"} {
+		v.sendAndHalfClose(t, data)
+		v.waitForCloses()
+	}
+	const pingCount = 200
+	for range pingCount {
+		expectEqual(t, v.sendAndHalfClose(t, "PING\r\n"), "+PONG\r\n")
+	}
+	v.waitForCloses()
+	expectEqual(t, v.runRedis(countList), ":2")
+	t.Log("equal connections that only read are replayed once")
+	expectEqual(t, v.runRedis(fmt.Sprintf(`EVAL "return tonumber(redis.call('info'):match('connections_received:([0-9]+)')) < %d" 0`, pingCount/2)), ":1")
 }

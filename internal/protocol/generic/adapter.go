@@ -90,8 +90,7 @@ func (p *requestParser) ParseMessage(reader *bufio.Reader) (protocol.Message, er
 	}
 	input, ended, err := readPiece(reader, p.current, minSize, &p.scanned)
 	if errors.Is(err, io.EOF) && frame.Type == FrameLine && p.current.getCommand() != "" {
-		// A server may run an unterminated line at the EOF. No replay repeats that, so the command is unparsed input.
-		input.Kind, ended, err = protocol.KindRaw, true, nil
+		input.Kind, ended, err = kindLastLine, true, nil
 	}
 	input.Flags, p.isContinued = input.Flags|flags, !ended
 	if ended {
@@ -118,7 +117,7 @@ func (a *adapter) Connect(_ context.Context, socket net.Conn, server protocol.Se
 	if !a.framing.Greeting {
 		conn = wire.AddEmptyGreeting(conn)
 	}
-	return conn, nil
+	return newLastLineConn(conn), nil
 }
 
 // Rewrite presents a message as one text value, in hexadecimal if its frames

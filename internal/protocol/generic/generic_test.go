@@ -1,6 +1,7 @@
 package generic
 
 import (
+	"errors"
 	"io"
 	"net"
 	"reflect"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/protocoltest"
 )
@@ -151,18 +153,18 @@ func TestRequestWithoutLineFeedIsSubmitted(t *testing.T) {
 	}{
 		{1, "add a\r", []string{"add a"}},
 		{1, "add a\radd b\r\x00\r\nadd c\n", []string{"add a", "add b", "", "add c"}},
-		{1, "add a\r\nadd b", []string{"add a", "raw add b"}},
+		{1, "add a\r\nadd b", []string{"add a", "last add b"}},
 		{1, "\xff\xfd\x01", nil},
-		{2, "FEAT\r\nDELE a", []string{"FEAT", "raw DELE a"}},
-		{0, "*2\r\n$3\r\nDEL\r\n$1\r\nk", []string{"raw DEL k"}},
+		{2, "FEAT\r\nDELE a", []string{"FEAT", "last DELE a"}},
+		{0, "*2\r\n$3\r\nDEL\r\n$1\r\nk", []string{"last DEL k"}},
 		{3, "a\x02\x00b", nil},
 	} {
 		for seed := range uint64(25) {
 			var commands []string
 			var relayed []byte
 			for _, input := range readRequests(t, New(samples[test.sampleIndex].framing), []byte(test.stream), seed) {
-				if relayed = append(relayed, input.Data...); input.Kind == protocol.KindRaw {
-					input.Command = "raw " + input.Command
+				if relayed = append(relayed, input.Data...); isLastLine(input) {
+					input.Command = "last " + input.Command
 				}
 				if input.Has(protocol.Submit) {
 					commands = append(commands, input.Command)
@@ -171,6 +173,36 @@ func TestRequestWithoutLineFeedIsSubmitted(t *testing.T) {
 			if !slices.Equal(commands, test.expected) || string(relayed) != test.stream {
 				t.Fatalf("seed %d relays %q as %q with the commands %q, expected %q", seed, test.stream, relayed, commands, test.expected)
 			}
+		}
+	}
+}
+
+func TestLastLineIsRepeatedWithItsEOF(t *testing.T) {
+	for _, reply := range []string{"", "done\n"} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		testenv.RequireNoError(t, err)
+		defer listener.Close()
+		socket, err := net.Dial("tcp", listener.Addr().String())
+		testenv.RequireNoError(t, err)
+		server, err := listener.Accept()
+		testenv.RequireNoError(t, err)
+		adapter := New(Framing{Request: Frame{Type: FrameLine}, Reply: Frame{Type: FrameLine}})
+		conn, err := adapter.Connect(t.Context(), socket, protocol.Server{})
+		testenv.RequireNoError(t, err)
+		defer conn.Close()
+		testenv.RequireNoError(t, conn.Write(readRequests(t, adapter, []byte("add a"), 0)...))
+		request, err := io.ReadAll(server)
+		testenv.RequireNoError(t, err)
+		_, err = io.WriteString(server, reply)
+		testenv.RequireNoError(t, errors.Join(err, server.Close()))
+		var replies []string
+		for output, err := conn.Read(); err == nil; output, err = conn.Read() {
+			if output.Has(protocol.End) {
+				replies = append(replies, string(output.Data))
+			}
+		}
+		if string(request) != "add a" || !slices.Equal(replies, []string{"", reply}) {
+			t.Errorf("the server got %q and the replies are %q, expected an empty greeting and %q", request, replies, reply)
 		}
 	}
 }
