@@ -38,6 +38,8 @@ type daemon struct {
 	templateScript string
 	// templateDirectory, relative to the root, holds that state.
 	templateDirectory string
+	// sharedFiles matches the files of that state which are equal on all hosts: no clock, timer or random number affects them.
+	sharedFiles *regexp.Regexp
 	// dialect is set for a database.
 	dialect sqlDialect
 	// unloggedScript is optional. It prints "stop" if only stopScript moves all confirmed writes to the server's files.
@@ -85,7 +87,8 @@ var (
 		dialect: postgresDialect{}, defaultLogin: "postgres",
 		stopScript: "postgres-stop.sh", resumeScript: "postgres-resume.sh", rebootScript: "postgres-reboot.sh",
 		templateDirectory: "var/lib/postgresql", unloggedScript: "postgres-unlogged.sh", seedScript: "postgres-seed.sh",
-		clientName: regexp.MustCompile(`^(psql|pg|(cluster|create|drop|reindex|vacuum)(db|user))`), fileReference: compileFileReference("postgres", `\bpg_[a-z]`),
+		sharedFiles: regexp.MustCompile(`/main/base/[14]/\d+(_fsm|_vm)?$`), // Only a server in single-user mode has opened the templates.
+		clientName:  regexp.MustCompile(`^(psql|pg|(cluster|create|drop|reindex|vacuum)(db|user))`), fileReference: compileFileReference("postgres", `\bpg_[a-z]`),
 	}
 	mariaDBDaemon = daemon{
 		debianPackage: "mariadb-server", programPattern: "/usr/sbin/mariadbd", user: "mysql", port: 3306,
@@ -94,7 +97,8 @@ var (
 		stopScript: "mariadb-stop.sh", resumeScript: "mariadb-start.sh", rebootScript: "mariadb-reboot.sh", uuidScript: "mariadb-uuid.sh",
 		templateDirectory: "var/lib/mysql", dumpScript: "mariadb-dump.sh", loadScript: "mariadb-load.sh",
 		seedScript: "mariadb-seed.sh", clientUser: "root",
-		clientName: regexp.MustCompile(`^(mariadb($|-)|mysql($|[^d]|dump))`), fileReference: compileFileReference("mysql|mariadb", `\.ibd\b`),
+		sharedFiles: regexp.MustCompile(`/mysql/help_\w+\.MAD$`),
+		clientName:  regexp.MustCompile(`^(mariadb($|-)|mysql($|[^d]|dump))`), fileReference: compileFileReference("mysql|mariadb", `\.ibd\b`),
 	}
 	openSSHDaemon = daemon{
 		debianPackage: "openssh-server", programPattern: "/usr/sbin/sshd", user: "root", port: 22,

@@ -59,10 +59,12 @@ func getDriverConn(conn protocol.Conn) driverConn {
 
 func (c driverConn) Close() error { return c.database.Close() }
 
-// queryText returns the only value of the result, or the text of the error.
-func (c driverConn) queryText(query string) string {
+func (c driverConn) queryText(query string) string { return scanText(c.database.QueryRow(query)) }
+
+// scanText returns the only value of the result, or the text of the error.
+func scanText(row *sql.Row) string {
 	var value sql.NullString
-	if err := c.database.QueryRow(query).Scan(&value); err != nil && !errors.Is(err, sql.ErrNoRows) {
+	if err := row.Scan(&value); err != nil && !errors.Is(err, sql.ErrNoRows) {
 		return err.Error()
 	}
 	return value.String

@@ -109,7 +109,7 @@ func blockGuest(ctx context.Context, box *sandbox.Sandbox, whileBlocked func()) 
 	if err := box.Run(ctx, sandbox.Command{Script: "head -c 1M /dev/urandom >/run/data", User: "root"}, nil); err != nil { // It exceeds the pipe.
 		return err
 	}
-	return box.Snapshot(ctx, control.Snapshot{}, wakingWriter{sync.OnceFunc(whileBlocked)})
+	return box.Snapshot(ctx, sandbox.ScanRequest{}, wakingWriter{sync.OnceFunc(whileBlocked)})
 }
 
 // A request whose context has ended closes the control socket after a second, which ends the slot.

@@ -24,6 +24,7 @@ var errNoCheckpointSpace = errors.New("the slot's disk is too full for a checkpo
 // flushPostgres leaves the decision about unlogged tables without a restart or a dump to rebootScript.
 func (f *serverFlush) flushPostgres(ctx context.Context, server *slotService) error {
 	d, box := server.daemon, f.slot.sandbox
+	asyncCommitHash, _ := server.hashAsyncCommits() // After an error, no commit counts as flushed.
 	checkpointErr := errNoCheckpointSpace
 	if freeBytes, freeInodeCount := box.ReadFreeDiskSpace(); freeBytes >= checkpointBytes && freeInodeCount >= checkpointInodeCount {
 		checkpointErr = server.runMaintenance(ctx, "", d.dialect.flush)
@@ -47,7 +48,7 @@ func (f *serverFlush) flushPostgres(ctx context.Context, server *slotService) er
 			return errors.Join(checkpointErr, err)
 		}
 	}
-	if !mayHaveUnloggedRows {
+	if server.asyncCommits.flushedHash = asyncCommitHash; !mayHaveUnloggedRows {
 		return nil
 	}
 	if checkpointErr != nil {

@@ -20,6 +20,9 @@ import (
 // The snapshot or base of a sandbox is a line with a sandboxHeader that has only ImageDigest and HasChanges, and then a change.
 // A change is a series of control.FileChange that ends in a Commit, whose Data is the whole sandboxHeader.
 
+// These bound the changes of a record before their compression. A database's are mostly blocks of its template.
+const maxChangeBytes, maxDatabaseChangeBytes = 8 << 20, 64 << 20
+
 // recordState orders a slot's records and snapshots.
 type recordState struct {
 	mutex sync.Mutex
@@ -48,7 +51,7 @@ func (r *recordState) takeRecord(write func() (decoy.RecordKind, error)) (decoy.
 	switch r.failure = (&decoy.RecordError{Cause: "error", Err: err}); {
 	case sandbox.IsOverBudget(err):
 		r.failure.Cause = "budget"
-	case errors.Is(err, errVolatileState):
+	case errors.Is(err, errVolatileState) || errors.Is(err, sandbox.ErrVolatileTable):
 		r.failure.Cause = "volatile"
 	}
 	return decoy.RecordFailed, r.failure
@@ -76,30 +79,73 @@ func (s *sandboxSlot) TakeRecord(ctx context.Context, record io.Writer) (decoy.R
 	return s.records.takeRecord(func() (decoy.RecordKind, error) { return s.writeRecord(ctx, record) })
 }
 
-func (s *sandboxSlot) writeRecord(ctx context.Context, record io.Writer) (kind decoy.RecordKind, err error) {
-	request := sandbox.ChangeRequest{DropsBaseline: !s.records.hasBaseline}
+// listSharedBlocks returns those of the databases that the slot runs or is starting.
+func (s *sandboxSlot) listSharedBlocks() (tables []*sharedBlocks) {
+	for name := range databaseDaemons {
+		source, err := s.origin.machine.findSandboxService(name)
+		if _, isInstalled := s.installedTemplates.Load(source); err == nil && (isInstalled || s.findService(name) != nil) {
+			tables = append(tables, source.template.blocks)
+		}
+	}
+	return tables
+}
+
+func (s *sandboxSlot) buildScanRequest() sandbox.ScanRequest {
+	request := sandbox.ScanRequest{DropsBaseline: !s.records.hasBaseline, MaxBytes: maxChangeBytes}
+	if len(s.listSharedBlocks()) > 0 {
+		request.MaxBytes = maxDatabaseChangeBytes
+	}
+	for _, service := range s.listServices() {
+		if d := service.daemon; d != nil {
+			request.ServerPrograms, request.HasDatabase = append(request.ServerPrograms, d.program), request.HasDatabase || d.dialect != nil
+		}
+	}
+	return request
+}
+
+// checkServers fails if the files would not restore all that the slot has confirmed.
+func (s *sandboxSlot) checkServers() (err error) {
+	if s.origin.options.OwnsKernel {
+		return fmt.Errorf("a whole machine has no records: %w", errors.ErrUnsupported)
+	}
 	for _, service := range s.listServices() {
 		switch d := service.daemon; {
 		case d == nil:
 		case d.resumeScript == "":
-			return kind, fmt.Errorf("%w: %s cannot be restored", errVolatileState, d.program)
+			err = errors.Join(err, fmt.Errorf("%w: %s cannot be restored", errVolatileState, d.program))
 		case d.dialect != nil:
-			return kind, fmt.Errorf("%w: %s has no records", errVolatileState, d.program)
+			err = errors.Join(err, service.checkAsyncCommits())
 		}
 	}
-	if s.origin.options.OwnsKernel {
-		return kind, fmt.Errorf("a whole machine has no records: %w", errors.ErrUnsupported)
+	return err
+}
+
+func (s *sandboxSlot) writeRecord(ctx context.Context, record io.Writer) (kind decoy.RecordKind, err error) {
+	// The header precedes the scan, so that the files have each server and account that it names.
+	header, state, err := s.buildRecordHeader()
+	if err := errors.Join(err, s.checkServers()); err != nil {
+		return kind, err
+	}
+	request := s.buildScanRequest()
+	changes, err := s.sandbox.TakeChanges(ctx, request)
+	if err != nil {
+		return kind, err
 	}
 	var data []byte
 	if kind = decoy.RecordChange; request.DropsBaseline {
 		kind, data = decoy.RecordBase, encodeSnapshotPrefix(s.origin.getImageDigest())
 	}
-	if data, err = s.sandbox.TakeChanges(ctx, data, request); err != nil {
+	if data, err = appendWithSharedBlocks(data, changes, s.listSharedBlocks()); err != nil {
 		return kind, err
 	}
-	header, state, err := s.buildRecordHeader()
-	if err != nil || len(data) == 0 && bytes.Equal(state, s.records.comparedState) {
-		return decoy.RecordNone, err
+	if layers := s.sandbox.ListLayers(); request.DropsBaseline && len(layers) > 1 {
+		if layers[0] != s.origin.options.Layers[0] {
+			return kind, errors.New("the slot has the template of an earlier release or image")
+		}
+		data = append(data, s.origin.template.changes...)
+	}
+	if len(data) == 0 && bytes.Equal(state, s.records.comparedState) {
+		return decoy.RecordNone, nil
 	}
 	s.records.comparedState, header.ShownUsage = state, new(s.sandbox.ReadShownUsage())
 	if data, err = appendCommit(data, header); err == nil {
@@ -130,10 +176,20 @@ func appendCommit(changes []byte, header sandboxHeader) ([]byte, error) {
 	return control.AppendFileChange(changes, control.FileChange{Kind: control.Commit, Data: encoded}), err
 }
 
+func newChangeWriter(output io.Writer) func(control.FileChange) error {
+	var encoded []byte
+	return func(change control.FileChange) error {
+		encoded = control.AppendFileChange(encoded[:0], change)
+		_, err := output.Write(encoded)
+		return err
+	}
+}
+
 // copyChanges passes the untrusted changes that follow a prefix to a guest, and returns their last header.
-func copyChanges(guest io.Writer, changes io.Reader) (header sandboxHeader, _ error) {
+func (m *Machine) copyChanges(guest io.Writer, changes io.Reader) (header sandboxHeader, _ error) {
 	output, reader := bufio.NewWriterSize(guest, 64<<10), control.FileChangeReader{Input: changes}
-	var encoded, encodedHeader []byte
+	write := newChangeWriter(output)
+	var encodedHeader []byte
 	for isCommitted := false; ; {
 		change, err := reader.ReadChange()
 		if errors.Is(err, io.EOF) && isCommitted {
@@ -145,8 +201,12 @@ func copyChanges(guest io.Writer, changes io.Reader) (header sandboxHeader, _ er
 			encodedHeader = append(encodedHeader[:0], change.Data...)
 			continue
 		}
-		encoded = control.AppendFileChange(encoded[:0], change)
-		if _, err := output.Write(encoded); err != nil {
+		if change.Kind == control.CopySharedBlocks {
+			err = m.expandSharedBlocks(change, write)
+		} else {
+			err = write(change)
+		}
+		if err != nil {
 			return header, err
 		}
 	}
@@ -157,7 +217,7 @@ func copyChanges(guest io.Writer, changes io.Reader) (header sandboxHeader, _ er
 		return header, err
 	}
 	if header.IsShutDown {
-		_, _ = output.Write(control.AppendFileChange(nil, control.FileChange{Kind: control.DropStaleFiles})) // Flush repeats an error.
+		_ = write(control.FileChange{Kind: control.DropStaleFiles}) // Flush repeats an error.
 	}
 	return header, output.Flush()
 }

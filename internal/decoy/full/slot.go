@@ -35,7 +35,9 @@ type sandboxService struct {
 	// daemon is nil if the guest serves the shell itself.
 	daemon         *installedDaemon
 	getImageDigest func() string
-	pool           *warmPool[*sandboxSlot]
+	// template is set for a database.
+	template templateRecord
+	pool     *warmPool[*sandboxSlot]
 	// The results of the latest start and of the latest bind of a sandbox.
 	hasStartFailed, hasBindFailed atomic.Bool
 }
@@ -70,6 +72,9 @@ func (m *Machine) startSandboxService(protocolName string, options Options, serv
 				return nil, err
 			}
 			s.options.Layers = []*sandbox.Layer{template, base}
+			if s.template, err = readTemplateRecord(template.Files, server); err != nil {
+				return nil, fmt.Errorf("read the template of %s: %w", s.daemon.program, err)
+			}
 		}
 		if server != &openSSHDaemon {
 			sizes = poolSizes{reserve: (count + 7) / 8, spare: count / 4, limit: serverPoolLimit}
@@ -191,6 +196,8 @@ type sandboxSlot struct {
 	hasInterface atomic.Bool
 	// hasSession is also set for a restored slot.
 	hasSession atomic.Bool
+	// installedTemplates has the *sandboxService of each database whose late start has begun.
+	installedTemplates sync.Map
 	// hasPostgresClient is set once a program of the slot has connected to PostgreSQL.
 	hasPostgresClient atomic.Bool
 	// flushFailureCount counts the latest snapshots in which a database could have lacked rows.

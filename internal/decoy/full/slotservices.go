@@ -28,7 +28,8 @@ type slotService struct {
 	daemon *installedDaemon
 	logins loginState
 	// mayLackRows is set if a restore has left the server down for that reason.
-	mayLackRows bool
+	mayLackRows  bool
+	asyncCommits asyncCommitState
 }
 
 // serviceList has the services of a slot. It is safe for concurrent use.
@@ -152,6 +153,7 @@ func (s *sandboxSlot) startServer(source *sandboxService) error {
 	if d.bindScript != "" {
 		return s.sandbox.ReplaceImitation(ctx, s.binding, source.protocolName, d.buildCommand(d.startScript), d.buildCommand(d.bindScript))
 	}
+	s.installedTemplates.Store(source, true)
 	template, err := fs.Sub(source.options.Layers[0].Files, d.templateDirectory)
 	if err != nil {
 		return err

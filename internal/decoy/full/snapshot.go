@@ -11,7 +11,6 @@ import (
 
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/sandbox"
-	"decoysplice/internal/decoy/sandbox/control"
 	"decoysplice/internal/protocol"
 )
 
@@ -51,17 +50,11 @@ func computeImageDigest(base *sandbox.Layer, server *installedDaemon) string {
 
 func getBaseLayer(layers []*sandbox.Layer) *sandbox.Layer { return layers[len(layers)-1] }
 
-func writeSnapshot(ctx context.Context, box *sandbox.Sandbox, server *installedDaemon, imageDigest string, header sandboxHeader, hasBaseline bool, snapshot io.Writer) error {
-	request := control.Snapshot{ScanOptions: control.ScanOptions{DropsBaseline: !hasBaseline}}
-	if len(box.ListLayers()) > 1 {
-		request.TemplateDirectory = server.templateDirectory
-	}
+// finishSnapshot writes the part that no program can change.
+func finishSnapshot(layers []*sandbox.Layer, server *installedDaemon, header sandboxHeader, snapshot io.Writer) error {
 	commit, err := appendCommit(nil, header)
-	if err == nil {
-		_, err = snapshot.Write(encodeSnapshotPrefix(imageDigest))
-	}
-	if err == nil {
-		err = box.Snapshot(ctx, request, snapshot)
+	if err == nil && len(layers) > 1 {
+		err = writeTemplateChanges(layers[0].Files, server.templateDirectory, newChangeWriter(snapshot))
 	}
 	if err == nil {
 		_, err = snapshot.Write(commit)
@@ -103,12 +96,17 @@ func (s *sandboxSlot) writeFrozenSnapshot(ctx context.Context, hasSession bool, 
 			return err
 		}
 		s.addSlotState(&header)
-		return writeSnapshot(ctx, s.sandbox, s.origin.daemon, s.origin.getImageDigest(), header, s.records.hasBaseline, snapshot)
+		if _, err := snapshot.Write(encodeSnapshotPrefix(s.origin.getImageDigest())); err != nil {
+			return err
+		}
+		return s.sandbox.Snapshot(ctx, s.buildScanRequest(), snapshot)
 	})
 	if errors.Is(err, sandbox.ErrWoken) {
 		return decoy.ErrSnapshotTorn
+	} else if err != nil {
+		return err
 	}
-	return err
+	return finishSnapshot(s.sandbox.ListLayers(), s.origin.daemon, header, snapshot)
 }
 
 // WriteSnapshot implements decoy.SnapshotSlot.
@@ -127,8 +125,13 @@ func (s *sandboxService) convertArchive(ctx context.Context, binding protocol.Bi
 	}
 	header.applyUsage(box)
 	header.ShownUsage = new(box.ReadShownUsage()) // The snapshot also has the files of a template.
-	imageDigest := computeImageDigest(getBaseLayer(box.ListLayers()), s.daemon)
-	return errors.Join(writeSnapshot(ctx, box, s.daemon, imageDigest, header, false, snapshot), box.Close())
+	if _, err = snapshot.Write(encodeSnapshotPrefix(computeImageDigest(getBaseLayer(box.ListLayers()), s.daemon))); err == nil {
+		err = box.Snapshot(ctx, sandbox.ScanRequest{DropsBaseline: true}, snapshot)
+	}
+	if err == nil {
+		err = finishSnapshot(box.ListLayers(), s.daemon, header, snapshot)
+	}
+	return errors.Join(err, box.Close())
 }
 
 func (s *sandboxService) restoreSnapshot(ctx context.Context, binding protocol.Binding, snapshot *bufio.Reader) (decoy.Slot, error) {
@@ -143,7 +146,7 @@ func (s *sandboxService) restoreSnapshot(ctx context.Context, binding protocol.B
 	var err error
 	if options := s.buildRestoreOptions(binding, []*sandbox.Layer{getBaseLayer(s.options.Layers)}); header.HasChanges {
 		box, err = sandbox.RestoreChanges(ctx, options, func(guest io.Writer) (err error) {
-			header, err = copyChanges(guest, snapshot)
+			header, err = s.machine.copyChanges(guest, snapshot)
 			return err
 		})
 	} else {

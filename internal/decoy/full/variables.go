@@ -69,8 +69,13 @@ func readProgramSymbols(files fs.FS, program string) (programSymbols, error) {
 	}
 	exported, err := executable.DynamicSymbols()
 	for _, symbol := range exported {
-		if identityVariables[symbol.Name] != nil || symbol.Name == backendStartName || symbol.Name == backendEntryName || symbol.Name == walWriterDelayName {
+		if identityVariables[symbol.Name] != nil || symbol.Name == backendStartName || symbol.Name == backendEntryName || symbol.Name == walWriterDelayName || symbol.Name == sharedMemoryName {
 			symbols.variables[symbol.Name] = symbol
+		}
+	}
+	if program == mariaDBDaemon.programPattern {
+		if symbol, isFound := findPluginVariable(executable, logFlushName); isFound {
+			symbols.variables[logFlushName] = symbol
 		}
 	}
 	return symbols, err

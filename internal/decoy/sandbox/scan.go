@@ -59,51 +59,65 @@ func IsOverBudget(err error) bool {
 	return strings.Contains(string(cause), control.OverBudgetPrefix)
 }
 
-// ChangeRequest holds the arguments of TakeChanges.
-type ChangeRequest struct {
-	// DropsBaseline asks for all files. It must be set at first, and after an error.
+// ScanRequest holds the arguments of TakeChanges and Snapshot.
+type ScanRequest struct {
+	// DropsBaseline asks for all files. It must be set at first, and after an error of TakeChanges.
 	DropsBaseline bool
-	// NeedsInstant is as in control.TakeChanges, and ServerPrograms as in RunFrozen.
-	NeedsInstant   bool
+	// MaxBytes bounds the next result of TakeChanges.
+	MaxBytes int
+	// HasDatabase asks for a state that all files had at one instant, from which a server can recover.
+	HasDatabase bool
+	// ServerPrograms is as in RunFrozen.
 	ServerPrograms []string
 }
 
-// TakeChanges appends the series of control.FileChange since its previous call, which also continues each Snapshot since then.
-// It freezes the programs only if they change files during several scans. The end of ctx does not end the sandbox.
-func (s *Sandbox) TakeChanges(ctx context.Context, changes []byte, request ChangeRequest) ([]byte, error) {
+func (r ScanRequest) getOptions() control.ScanOptions {
+	return control.ScanOptions{DropsBaseline: r.DropsBaseline, MaxPendingBytes: r.MaxBytes}
+}
+
+// ErrVolatileTable is the result of TakeChanges for a database that has rows in no file.
+var ErrVolatileTable = errors.New("a table has an engine without a log")
+
+// TakeChanges returns the series of control.FileChange since its previous call, which also continues each Snapshot since then.
+// It freezes the programs only if they change files during each pass of a scan. The end of ctx does not end the sandbox.
+func (s *Sandbox) TakeChanges(ctx context.Context, request ScanRequest) (changes []byte, err error) {
 	isStable := false
 	scan := func() error {
-		sent := control.TakeChanges{ScanOptions: control.ScanOptions{DropsBaseline: request.DropsBaseline}, NeedsInstant: request.NeedsInstant}
-		mappedCount := s.countMappedInodes()
+		sent, mappedCount := control.TakeChanges{ScanOptions: request.getOptions(), NeedsInstant: request.HasDatabase}, s.countMappedInodes()
 		call := func() (control.Reply, error) { return s.control.call(s.ctx, &sent) }
 		reply, err := s.callScan(&sent.ScanOptions, call)
+		if request.HasDatabase && reply.ScanState&control.HasVolatileTable != 0 {
+			return ErrVolatileTable
+		}
 		// A file that was mapped meanwhile may differ from the instant of the others.
-		isStable = reply.ScanState&control.IsUnstable == 0 && (!request.NeedsInstant || mappedCount == s.countMappedInodes())
-		request.DropsBaseline, sent = false, control.TakeChanges{IsContinued: true}
-		for changes = append(changes, reply.Text...); err == nil && reply.ScanState&control.HasMoreChanges != 0; changes = append(changes, reply.Text...) {
+		isStable = reply.ScanState&control.IsUnstable == 0 && (!request.HasDatabase || mappedCount == s.countMappedInodes())
+		sent = control.TakeChanges{IsContinued: true}
+		for err == nil {
+			if changes, request.MaxBytes = append(changes, reply.Text...), request.MaxBytes-len(reply.Text); reply.ScanState&control.HasMoreChanges == 0 {
+				break
+			}
 			reply, err = call()
 		}
-		if err == nil && len(changes) > control.MaxPendingBytes {
-			err = requestError(fmt.Sprint(control.OverBudgetPrefix, "several scans have found ", len(changes), " bytes"))
-		}
+		request.DropsBaseline = false
 		return err
 	}
-	err := scan()
-	// A sleeping program that wakes is stopped by the next freeze.
-	for attemptCount := 0; !isStable && (err == nil || errors.Is(err, ErrWoken)); attemptCount++ {
+	// A sleeping program that wakes during one freeze is stopped by the next.
+	for attemptCount, err := 0, scan(); err != nil || !isStable; attemptCount++ {
+		if err != nil {
+			return nil, err
+		}
 		if ctx.Err() != nil || attemptCount == attemptLimit {
 			return nil, errors.Join(errors.New("programs change files during each scan"), ctx.Err())
 		}
-		var scanErr error
-		err = s.RunFrozen(s.ctx, request.ServerPrograms, func() error {
-			scanErr = scan()
-			return scanErr
+		freezeErr := s.RunFrozen(s.ctx, request.ServerPrograms, func() error {
+			err = scan()
+			return nil
 		})
-		if scanErr != nil || isStable { // Such a scan has checked its own result.
-			return changes, scanErr
+		if !isStable && !errors.Is(freezeErr, ErrWoken) { // A scan checks its own result.
+			err = errors.Join(err, freezeErr)
 		}
 	}
-	return changes, err
+	return changes, nil
 }
 
 func (s *Sandbox) countMappedInodes() int {
@@ -111,10 +125,11 @@ func (s *Sandbox) countMappedInodes() int {
 	return len(inodes)
 }
 
-// Snapshot writes a series of control.FileChange that creates all files, for use inside RunFrozen. Unless request.TemplateDirectory
-// is empty, that does not depend on the top layer. Errors of output and the end of ctx are as in Save.
-func (s *Sandbox) Snapshot(ctx context.Context, request control.Snapshot, output io.Writer) error {
-	reply, err := s.callScan(&request.ScanOptions, func() (control.Reply, error) { return s.control.saveFiles(ctx, &request, output) })
+// Snapshot writes a series of control.FileChange that creates all files that are in no layer, for use inside RunFrozen.
+// Errors of output and the end of ctx are as in Save.
+func (s *Sandbox) Snapshot(ctx context.Context, request ScanRequest, output io.Writer) error {
+	sent := control.Snapshot{ScanOptions: request.getOptions()}
+	reply, err := s.callScan(&sent.ScanOptions, func() (control.Reply, error) { return s.control.saveFiles(ctx, &sent, output) })
 	if err == nil && reply.ScanState&control.IsUnstable != 0 {
 		return requestError("programs have changed files during each pass of the snapshot")
 	}

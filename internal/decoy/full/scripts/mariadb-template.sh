@@ -31,4 +31,6 @@ GRANT ALL ON *.* TO mysql@localhost IDENTIFIED VIA unix_socket WITH GRANT OPTION
 ALTER USER root@localhost IDENTIFIED VIA unix_socket OR mysql_native_password USING '';
 UPDATE mysql.global_priv SET priv = JSON_REMOVE(priv, '$.password_last_changed') WHERE user = 'root';
 END
+# Without their log positions, these tables are equal on all hosts.
+aria_chk --datadir=/var/lib/mysql --silent --zerofill /var/lib/mysql/mysql/help_*.MAI >&2
 tar --create --directory=/ var/lib/mysql

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -24,7 +25,17 @@ const (
 	Commit
 	// DropStaleFiles removes the files that describe running programs.
 	DropStaleFiles
+	// CopySharedBlocks is WriteData for Size blocks, from the index Child, of the table with the digest Data. A guest never gets it.
+	CopySharedBlocks
 )
+
+// BlockSize is the unit in which files are compared.
+const BlockSize = 4 << 10
+
+var zeroBlock [BlockSize]byte
+
+// IsZeroBlock reports whether block, of at most BlockSize bytes, is stored as a hole.
+func IsZeroBlock(block []byte) bool { return bytes.Equal(block, zeroBlock[:len(block)]) }
 
 // The roots of the upper layer, of /dev and of /run. A template's nodes begin with TemplateNode.
 const (
@@ -60,6 +71,8 @@ func (c *FileChange) listFields() []any {
 		return []any{&c.Node, &c.Offset, &c.Data}
 	case ClearData:
 		return []any{&c.Node, &c.Offset, &c.Size}
+	case CopySharedBlocks:
+		return []any{&c.Node, &c.Offset, &c.Size, &c.Child, &c.Data}
 	case SetChild:
 		return []any{&c.Node, &c.Name, &c.Child}
 	case ForgetNode:
@@ -105,7 +118,7 @@ func (r *FileChangeReader) ReadChange() (change FileChange, _ error) {
 	d := decoder{packet: r.buffer}
 	d.readFields(&change.Kind)
 	d.readFields(change.listFields()...)
-	if change.Kind < SetNode || change.Kind > DropStaleFiles {
+	if change.Kind < SetNode || change.Kind > CopySharedBlocks {
 		return change, fmt.Errorf("a file change has the unknown kind %d", change.Kind)
 	}
 	return change, d.err

@@ -1,8 +1,5 @@
 package control
 
-// MaxPendingBytes bounds the changes that a guest keeps for TakeChanges.
-const MaxPendingBytes = 8 << 20
-
 // OverBudgetPrefix begins the error of a scan that has exceeded a bound.
 const OverBudgetPrefix = "the scan exceeds its budget: "
 
@@ -16,10 +13,12 @@ type ScanOptions struct {
 	ReadsAllFiles bool
 	// ClockTick is 0 if each change that follows a stat has another change time. Otherwise those times are rounded to it.
 	ClockTick int
+	// MaxPendingBytes bounds the changes that the guest keeps for TakeChanges.
+	MaxPendingBytes int
 }
 
 func (o *ScanOptions) listFields() []any {
-	return []any{&o.DropsBaseline, &o.MappedInodes, &o.ReadsAllFiles, &o.ClockTick}
+	return []any{&o.DropsBaseline, &o.MappedInodes, &o.ReadsAllFiles, &o.ClockTick, &o.MaxPendingBytes}
 }
 
 // TakeChanges is answered with a part of the series of FileChange since the previous one in Reply.Text, and with Reply.ScanState.
@@ -41,16 +40,12 @@ const (
 	HasMoreChanges = 1 << iota
 	// IsUnstable reports that programs changed files during each pass. The changes need those of another scan.
 	IsUnstable
+	// HasVolatileTable reports the definition of a database's table whose rows may be in no file.
+	HasVolatileTable
 )
 
 // Snapshot carries a pipe, which gets a series of FileChange that creates all files. It is answered with Reply.ScanState.
 // It also scans, so the next result of TakeChanges continues both this series and the previous result.
-type Snapshot struct {
-	ScanOptions
-	// TemplateDirectory, unless it is empty, is written with the files that the top layer has in it. It is relative to the root.
-	TemplateDirectory string
-}
+type Snapshot struct{ ScanOptions }
 
-func (r *Snapshot) listFields() (requestCode, []any) {
-	return codeSnapshot, append(r.ScanOptions.listFields(), &r.TemplateDirectory)
-}
+func (r *Snapshot) listFields() (requestCode, []any) { return codeSnapshot, r.ScanOptions.listFields() }

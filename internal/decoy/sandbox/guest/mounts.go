@@ -44,8 +44,8 @@ func formatTmpfsOptions(mode string, sizeBytes uint64) string {
 
 // rootDescriptors holds directories that no path in the sandbox reaches.
 type rootDescriptors struct {
-	// upper is the upper layer of the root's overlay, and topLayer the first of its lower ones.
-	upper, topLayer int
+	// upper is the upper layer of the root's overlay.
+	upper int
 	// synthetic and readOnlySynthetic are two mounts of the synthetic files.
 	synthetic, readOnlySynthetic int
 	// imageSys is the image's /sys, which has the files of package hardware.
@@ -82,8 +82,7 @@ func (g *guest) buildRoot(boot control.Boot, mounts map[string]int, archive io.R
 			return err
 		}
 	}
-	var errs [5]error
-	g.root.topLayer, errs[4] = openPath("../lower0")
+	var errs [4]error
 	g.root.upper, errs[0] = openPath("../upper")
 	g.root.synthetic, errs[1] = openPath("proc")
 	errs[2] = bindReadOnly("proc", "proc")

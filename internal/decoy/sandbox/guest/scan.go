@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -59,9 +60,12 @@ type scanner struct {
 	roots  []*node
 	nextID uint64
 	seed   maphash.Seed
-	// pending has the changes that no reply has had. It is void once pendingErr is set.
-	pending    []byte
-	pendingErr error
+	// pending has the parts of the changes that no reply has had. It is void once pendingErr is set.
+	pending     [][]byte
+	pendingSize int
+	pendingErr  error
+	// volatileTables has the nodes for which isVolatileTable holds.
+	volatileTables map[*node]bool
 	// hasRemovals is set if a node may be unreachable.
 	hasRemovals bool
 	scanNumber  uint64
@@ -95,10 +99,6 @@ type scanRoot struct {
 	name   string
 }
 
-func newScanner(firstID uint64) *scanner {
-	return &scanner{nodes: map[inodeKey]*node{}, nextID: firstID, seed: maphash.MakeSeed()}
-}
-
 func (g *guest) beginScan(options control.ScanOptions) *scanner {
 	state := &g.scans
 	if state.mappedInodes == nil {
@@ -109,7 +109,7 @@ func (g *guest) beginScan(options control.ScanOptions) *scanner {
 		state.mappedInodes[inode], list = true, list[size:]
 	}
 	if state.baseline == nil || options.DropsBaseline {
-		state.baseline = newScanner(control.RunNode + 1)
+		state.baseline = &scanner{nodes: map[inodeKey]*node{}, volatileTables: map[*node]bool{}, nextID: control.RunNode + 1, seed: maphash.MakeSeed()}
 	}
 	state.baseline.scanPass = scanPass{ScanOptions: options, mappedInodes: state.mappedInodes, keepsChanges: true}
 	return state.baseline
@@ -130,12 +130,17 @@ func (g *guest) takeChanges(request *control.TakeChanges) (reply control.Reply, 
 			return reply, err
 		}
 	}
-	size := min(len(s.pending), changePartSize)
-	if reply.Text, s.pending = string(s.pending[:size]), s.pending[size:]; len(s.pending) > 0 {
-		reply.ScanState |= control.HasMoreChanges
-	} else {
-		s.pending = nil
+	if len(s.pending) > 0 {
+		reply.Text, s.pending[0], s.pending = string(s.pending[0]), nil, s.pending[1:]
 	}
+	if len(s.pending) > 0 {
+		reply.ScanState |= control.HasMoreChanges
+		return reply, nil
+	}
+	if s.pendingSize > 16*changePartSize {
+		debug.FreeOSMemory() // It counts toward the limit of the visit's programs.
+	}
+	s.pending, s.pendingSize = nil, 0
 	return reply, nil
 }
 
@@ -152,14 +157,6 @@ func (g *guest) writeSnapshot(request *control.Snapshot, pipe int) (reply contro
 	defer func() { s.snapshot = nil }()
 	if reply.ScanState, err = s.scanTrees(g.listScanRoots()); err != nil {
 		return reply, err
-	}
-	if request.TemplateDirectory != "" {
-		template := newScanner(control.TemplateNode + 1)
-		template.snapshot = output
-		template.emitChange(control.FileChange{Kind: control.SetTemplate, Name: request.TemplateDirectory}, true, nil)
-		if _, err := template.scanTrees([]scanRoot{{control.TemplateNode, g.root.topLayer, request.TemplateDirectory}}); err != nil {
-			return reply, err
-		}
 	}
 	return reply, output.Flush()
 }
@@ -184,7 +181,10 @@ func (s *scanner) scanTrees(roots []scanRoot) (scanState int, err error) {
 			time.Sleep(time.Millisecond)
 		default:
 			s.forgetUnreachableNodes()
-			return 0, s.getScanError()
+			if len(s.volatileTables) > 0 {
+				scanState = control.HasVolatileTable
+			}
+			return scanState, s.getScanError()
 		}
 	}
 	return control.IsUnstable, nil
@@ -228,8 +228,18 @@ func (s *scanner) emitChange(change control.FileChange, isDifferent bool, owner 
 	if !s.keepsChanges || s.pendingErr != nil {
 		return
 	}
-	if s.pending = append(s.pending, s.encoded...); len(s.pending) > control.MaxPendingBytes {
-		s.dropPending(fmt.Errorf("%sthe changes have more than %d bytes", control.OverBudgetPrefix, control.MaxPendingBytes))
+	for rest := s.encoded; len(rest) > 0; {
+		if len(s.pending) == 0 {
+			s.pending = append(s.pending, nil)
+		} else if len(s.pending[len(s.pending)-1]) == changePartSize {
+			s.pending = append(s.pending, make([]byte, 0, changePartSize))
+		}
+		last := &s.pending[len(s.pending)-1]
+		size := min(len(rest), changePartSize-len(*last))
+		*last, rest = append(*last, rest[:size]...), rest[size:]
+	}
+	if s.pendingSize += len(s.encoded); s.pendingSize > s.MaxPendingBytes {
+		s.dropPending(fmt.Errorf("%sthe changes have more than %d bytes", control.OverBudgetPrefix, s.MaxPendingBytes))
 	}
 }
 
@@ -250,6 +260,7 @@ func (s *scanner) forgetUnreachableNodes() {
 	for key, known := range s.nodes {
 		if !known.isReachable {
 			delete(s.nodes, key)
+			delete(s.volatileTables, known)
 			s.emitChange(control.FileChange{Kind: control.ForgetNode, Node: known.id}, true, nil)
 		}
 		known.isReachable = false

@@ -1,7 +1,6 @@
 package guest
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -12,18 +11,15 @@ import (
 	"decoysplice/internal/decoy/sandbox/control"
 )
 
-const blockSize = 4 << 10
+const blockSize = control.BlockSize
 
 type blockHash struct {
 	offset int64
 	hash   uint64
 }
 
-// The buffers are static, so that a guest which never scans does not touch their pages.
-var (
-	readBuffer [128 << 10]byte
-	zeroBlock  [blockSize]byte
-)
+// readBuffer is static, so that a guest which never scans does not touch its pages.
+var readBuffer [128 << 10]byte
 
 // scanFile reads up to the size in status. A write that extends the file later has another change time.
 func (s *scanner) scanFile(parent *openDirectory, name string, status *unix.Stat_t, known *node) error {
@@ -42,6 +38,9 @@ func (s *scanner) scanFile(parent *openDirectory, name string, status *unix.Stat
 		return s.convertError(err, "describe", name)
 	}
 	s.emitEntry(known, entry)
+	if delete(s.volatileTables, known); isVolatileTable(descriptor, parent.name, name) {
+		s.volatileTables[known] = true
+	}
 	if err := s.compareBlocks(descriptor, status.Size, known); err != nil {
 		err = fmt.Errorf("read %.200q: %w", name, err)
 		s.dropPending(err) // It has a part of the file.
@@ -84,7 +83,7 @@ func (s *scanner) compareBlocks(descriptor int, size int64, known *node) error {
 		}
 		for ; len(data) > 0; data, offset = data[min(blockSize, len(data)):], offset+int64(min(blockSize, len(data))) {
 			block := data[:min(blockSize, len(data))]
-			if bytes.Equal(block, zeroBlock[:len(block)]) {
+			if control.IsZeroBlock(block) {
 				continue
 			}
 			clearBlocksBefore(offset)

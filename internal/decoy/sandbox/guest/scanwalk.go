@@ -23,6 +23,7 @@ var errMoved = errors.New("a file has moved during the scan")
 type openDirectory struct {
 	descriptor int
 	key        inodeKey
+	name       string
 	// depth is 0 for the parent of a root.
 	depth int
 }
@@ -130,7 +131,7 @@ func (s *scanner) scanDirectory(parent *openDirectory, name string, status *unix
 	if !isChanged && len(known.names) == 0 {
 		return nil
 	}
-	directory := openDirectory{key: getInodeKey(status), depth: parent.depth + 1}
+	directory := openDirectory{key: getInodeKey(status), name: name, depth: parent.depth + 1}
 	if directory.descriptor, err = s.openEntry(parent.descriptor, name, directory.key); err != nil {
 		return err
 	}
