@@ -29,6 +29,7 @@ func (p roleProcess) joinCluster(ctx context.Context) (*control.Member, error) {
 	member, err := control.Join(ctx, p.deployment, p.credentials, p.node)
 	if err == nil {
 		member.RegisterMetrics(p.monitor)
+		member.HandleCalls(p.monitor.Calls)
 	}
 	return member, err
 }

@@ -48,6 +48,7 @@ type indexedCells struct {
 
 type testIndexer struct {
 	config.Indexer
+	credentials *pki.Credentials
 	// stop returns the error of Serve.
 	stop func() error
 }
@@ -72,6 +73,7 @@ func startIndexedCells(t *testing.T) *indexedCells {
 
 func (c *indexedCells) startIndexer(indexer *testIndexer) {
 	credentials := c.Authority.Issue(indexer.Name, pki.RoleIndexer)
+	indexer.credentials = credentials
 	x, err := OpenOrReplace(indexer.Directory, reader.NewLive(credentials.ClientConfig(pki.RoleCapture), c.ListCaptures()).SelectCell(indexer.Cell))
 	testenv.RequireNoError(c.t, err)
 	listener, err := net.Listen("tcp", indexer.Address.String())
@@ -313,4 +315,21 @@ func TestFeedItemsKeepRetractedEvents(t *testing.T) {
 	if err := errors.Join(err, decodeValue(encoded, &decoded)); err != nil || !slices.Equal(decoded, items) {
 		t.Fatalf("the items are %+v, expected %+v; error %v", decoded, items, err)
 	}
+}
+
+func TestIndexerAnswersOnlyOnceItHasTheRevocations(t *testing.T) {
+	t.Parallel()
+	c := startIndexedCells(t)
+	c.writeSessions(10)
+	for _, indexer := range c.indexers {
+		indexer.credentials.ExpectRevocations(0)
+	}
+	catalog := c.newCatalog(pki.RoleAnalyst, c.indexers...)
+	if count, _, err := catalog.CountSessions(t.Context(), Filter{}, record.SessionID{}); count > 0 || err == nil || !strings.Contains(err.Error(), "revocation") {
+		t.Errorf("the indexers count %d sessions, with the error %v", count, err)
+	}
+	for _, indexer := range c.indexers {
+		indexer.credentials.ConfirmRevocations()
+	}
+	c.expectWholeAnswers(catalog)
 }

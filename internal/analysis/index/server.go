@@ -41,8 +41,17 @@ func (x *Index) Serve(ctx context.Context, listener net.Listener, credentials *p
 		x.Follow(ctx)
 	}()
 	mux := http.NewServeMux()
-	callProbe.Handle(mux, func(context.Context, string, struct{}) (struct{}, error) { return struct{}{}, nil })
+	checkRevocations := func() error {
+		if credentials.MayLackRevocations() {
+			return fmt.Errorf("%w: the indexer may lack a revocation until a controller or half of the nodes have answered since its start", rpc.ErrUnavailable)
+		}
+		return nil
+	}
+	callProbe.Handle(mux, func(context.Context, string, struct{}) (struct{}, error) { return struct{}{}, checkRevocations() })
 	callQuery.Handle(mux, func(callContext context.Context, _ string, encoded rpc.RawRequest) (rpc.RawResponse, error) {
+		if err := checkRevocations(); err != nil {
+			return nil, err
+		}
 		if !calls.TryRLock() {
 			return nil, rpc.ErrUnavailable
 		}

@@ -68,9 +68,6 @@ func (n *Node) awaitCleanPasses(ctx context.Context) bool {
 				if _, err := transport.RequestStatus(ctx, n.clientTLS, reply.Node, transport.Request{Operation: transport.OperationAudit}); err != nil {
 					continue
 				}
-				if n.copyRevocations(ctx, reply.Node) != nil {
-					continue
-				}
 				firstSeen[reply.Node] = reply.Status
 			}
 			if reply.BatchCount == 0 || reply.CleanPass > firstSeen[reply.Node].StartedPass {

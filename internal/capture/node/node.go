@@ -55,7 +55,6 @@ type Node struct {
 	statuses             *transport.StatusClient // set by Serve
 	incarnation          uint64
 	auditor              auditor
-	revocations          peerRevocations
 	arbiter              *arbiter.Server
 	// ring has the nodes of the cell, which share its batches. allNodes share the archive.
 	ring, allNodes   atomic.Pointer[replica.Ring]
@@ -119,7 +118,6 @@ func Open(options Options) (*Node, error) {
 		cellObjectRequests: make(chan struct{}, 1),
 		scrubRequests:      make(chan struct{}, 1),
 		arbiter:            arbiter.NewServer(),
-		revocations:        peerRevocations{firstRound: make(chan struct{})},
 		incarnation:        rand.Uint64(),
 		auditor:            auditor{requests: make(chan struct{}, 1), manifest: manifest, isSaved: true},
 	}
@@ -160,7 +158,6 @@ func (n *Node) Serve(ctx context.Context, listener net.Listener) {
 	n.statuses = transport.NewStatusClient(ctx, n.clientTLS)
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
-	goroutines.Go(func() { n.collectRevocations(ctx) })
 	goroutines.Go(func() { newRepairer(n).run(ctx) })
 	goroutines.Go(func() { n.trackCatchUp(ctx) })
 	goroutines.Go(func() { n.announceBatches(ctx) })

@@ -100,9 +100,6 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 	case transport.OperationReplicate:
 		return n.serveReplication(ctx, conn, request.Query.Scope)
 	case transport.OperationScan:
-		if err := n.authorizeScan(ctx, conn); err != nil {
-			return err
-		}
 		return n.serveScan(ctx, conn, request)
 	case transport.OperationStatus:
 		if request.AwaitsAudit && !n.auditBatches(ctx) {
@@ -131,9 +128,6 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 	// CorruptCount is read before Held, so a loss in between shows in the next status.
 	status := n.getStatus()
 	n.describeBatches(&status, request.Batches)
-	if request.ListsRevocations && role == pki.RoleCapture {
-		status.Revocations = n.options.Credentials.ListEnforcedRevocations()
-	}
 	return conn.SendStatus(request, status)
 }
 

@@ -90,8 +90,6 @@ type Request struct {
 	ChangeIndex uint16 `json:"change_index,omitempty"`
 	// Segments applies to OperationAdopt.
 	Segments []segment.Location `json:"segments,omitempty"`
-	// ListsRevocations asks for Status.Revocations.
-	ListsRevocations bool `json:"lists_fences,omitempty"`
 	// AcceptsPages lets the node split its Status, as in Status.HasMore.
 	AcceptsPages bool `json:"accepts_pages,omitempty"`
 	// ListsNodes makes an OperationScan start with a KindNodes frame.

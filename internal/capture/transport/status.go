@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"decoysplice/internal/capture/record"
-	"decoysplice/internal/cluster/pki"
 )
 
 // Status describes a capture node.
@@ -53,8 +52,6 @@ type Status struct {
 	IsRetirementPending bool `json:"is_retirement_pending,omitempty"`
 	// RecoveryAge is the time since a damaged batch last became readable again, or 0.
 	RecoveryAge time.Duration `json:"recovery_age,omitempty"`
-	// Revocations is set if a capture node asks for it.
-	Revocations pki.Revocations `json:"revocations,omitempty"`
 	// Receipt answers OperationExchangeReceipt.
 	Receipt record.BatchSet `json:"receipt,omitzero"`
 	// HasMore is true if another Status follows, with more of each set of batches.

@@ -44,6 +44,8 @@ type Report struct {
 	IdentityDigest string `json:"identity_digest,omitempty"`
 	// IdentityConflict is that of the node's last Update.
 	IdentityConflict IdentityConflict `json:"identity_conflict,omitzero"`
+	// MayLackRevocations asks for an Update as soon as its HasAllRevocations would be true.
+	MayLackRevocations bool `json:"may_lack_revocations,omitempty"`
 }
 
 // IdentityConflict is zero if a proxy has the identity secret of most registered proxies.
@@ -76,6 +78,8 @@ type Update struct {
 	// NeedsRestore asks for a call of RestoreSettings.
 	NeedsRestore     bool             `json:"needs_restore,omitempty"`
 	IdentityConflict IdentityConflict `json:"identity_conflict,omitzero"`
+	// HasAllRevocations is true if the controllers serve users, since their settings lack no confirmed revocation.
+	HasAllRevocations bool `json:"has_all_revocations,omitempty"`
 }
 
 // Status is the state of the control plane.

@@ -46,7 +46,8 @@ type State struct {
 // Member keeps a node registered and its state current. The state never goes
 // back to an older version, not even across a restart.
 type Member struct {
-	cachePath string
+	cachePath   string
+	credentials *pki.Credentials
 	// local is the node's own deployment file, and node is its entry there.
 	node      config.Node
 	local     *config.Deployment
@@ -68,7 +69,7 @@ type Member struct {
 // that the node received, or else that of its own files. The member follows the
 // controllers until ctx ends.
 func Join(ctx context.Context, deployment *config.Deployment, credentials *pki.Credentials, node config.Node) (*Member, error) {
-	member := &Member{cachePath: filepath.Join(node.Directory, CacheFileName), local: deployment, node: node}
+	member := &Member{cachePath: filepath.Join(node.Directory, CacheFileName), credentials: credentials, local: deployment, node: node}
 	local := State{Settings: Settings{Inventory: compressInventory(deployment.Source)}, Deployment: deployment, Table: flowtable.Compile(deployment, nil, nil)}
 	state, err := restoreState(member.cachePath, local)
 	if err != nil {
@@ -88,6 +89,7 @@ func Join(ctx context.Context, deployment *config.Deployment, credentials *pki.C
 	member.identityConflict.Store(&IdentityConflict{})
 	member.state.Store(&state)
 	member.Watch(func(state State) { credentials.AddRevocations(state.knownRevocations) })
+	go member.collectRevocations(ctx, credentials.ExpectRevocations(userHoldTimeout))
 	go member.followControllers(ctx, NewClient(config.MergeControllers(state.Deployment.Controllers, deployment.Controllers), credentials))
 	return member, nil
 }
@@ -162,6 +164,7 @@ func (m *Member) pollOnce(ctx context.Context, client *Client) error {
 	report := current.getReport()
 	report.Failure, report.Address, report.Machine = cmp.Or(m.refusal, m.getFailure(current)), m.node.Address, m.node.Machine
 	report.IdentityDigest, report.IdentityConflict = m.identityDigest, m.GetIdentityConflict()
+	report.MayLackRevocations = m.credentials.MayLackRevocations()
 	update, err := Call(ctx, client, Poll, report)
 	if err != nil {
 		return err
@@ -176,6 +179,10 @@ func (m *Member) pollOnce(ctx context.Context, client *Client) error {
 	}
 	m.refusal = ""
 	next, err := current.applyUpdate(update)
+	if err == nil && update.HasAllRevocations && report.MayLackRevocations {
+		m.credentials.AddRevocations(next.knownRevocations)
+		m.credentials.ConfirmRevocations()
+	}
 	isNewer := next.Version != current.Version || next.Table.Version != current.Table.Version
 	if err != nil || !isNewer && reflect.DeepEqual(next.signature, current.signature) {
 		return err

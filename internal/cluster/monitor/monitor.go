@@ -22,7 +22,7 @@ const namePrefix = "decoysplice_"
 // Monitor holds the metrics and the readiness check of one node. Its methods take
 // metric names without the prefix "decoysplice_".
 type Monitor struct {
-	// Calls takes the operator's calls of a node that has no other HTTP port.
+	// Calls takes the calls that need no other HTTP port of the node.
 	Calls          *http.ServeMux
 	registry       *prometheus.Registry
 	readinessCheck atomic.Pointer[func() error]

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
@@ -34,13 +35,15 @@ func (m *Monitor) Serve(ctx context.Context, listener net.Listener, credentials 
 	})
 	mux := http.NewServeMux()
 	mux.Handle("POST /v1/", m.Calls)
-	mux.Handle("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{}))
-	mux.Handle("GET /healthz", handleCheck(func() error { return nil }))
-	mux.Handle("GET /readyz", handleCheck(m.checkReadiness))
+	userRoles := []pki.Role{pki.RoleMonitor, pki.RoleAnalyst, pki.RoleOperator}
+	mux.Handle("GET /metrics", requireRole(promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{}), userRoles...))
+	mux.Handle("GET /healthz", requireRole(handleCheck(func() error { return nil }), userRoles...))
+	mux.Handle("GET /readyz", requireRole(handleCheck(m.checkReadiness), userRoles...))
 	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
-		mux.Handle("GET "+ProfilePath+name, requireOperator(handler))
+		mux.Handle("GET "+ProfilePath+name, requireRole(handler, pki.RoleOperator))
 	}
-	return rpc.Serve(ctx, tls.NewListener(listener, credentials.ServerConfig(pki.RoleMonitor, pki.RoleAnalyst, pki.RoleOperator)), mux)
+	roles := append([]pki.Role{pki.RoleSwitch, pki.RoleProxy, pki.RoleCapture, pki.RoleAgent, pki.RoleIndexer}, userRoles...)
+	return rpc.Serve(ctx, tls.NewListener(listener, credentials.ServerConfig(roles...)), mux)
 }
 
 func handleCheck(check func() error) http.HandlerFunc {
@@ -53,12 +56,12 @@ func handleCheck(check func() error) http.HandlerFunc {
 	}
 }
 
-func requireOperator(handler http.HandlerFunc) http.HandlerFunc {
+func requireRole(handler http.Handler, allowed ...pki.Role) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		if name, role := pki.GetPeer(*request.TLS); role != pki.RoleOperator {
-			http.Error(writer, fmt.Sprintf("%q has role %q, but profiles require %q", name, role, pki.RoleOperator), http.StatusForbidden)
+		if name, role := pki.GetPeer(*request.TLS); !slices.Contains(allowed, role) {
+			http.Error(writer, fmt.Sprintf("%q has role %q, but %s requires one of %q", name, role, request.URL.Path, allowed), http.StatusForbidden)
 			return
 		}
-		handler(writer, request)
+		handler.ServeHTTP(writer, request)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -63,6 +64,8 @@ type Credentials struct {
 	roots       *x509.CertPool
 	authority   *x509.Certificate
 	revoked     revocationList
+	// catchUp is nil unless the credentials are those of a member of the cluster.
+	catchUp atomic.Pointer[catchUp]
 	// userExpiries maps the Role of a user to the expiry of its last client certificate.
 	userExpiries sync.Map
 }
@@ -146,6 +149,7 @@ func (c *Credentials) ServerConfig(allowed ...Role) *tls.Config {
 			name, role := GetPeer(state)
 			if role == RoleOperator || role == RoleAnalyst || role == RoleMonitor {
 				c.userExpiries.Store(role, state.PeerCertificates[0].NotAfter)
+				c.waitForRelease()
 			}
 			if !slices.Contains(allowed, role) {
 				return fmt.Errorf("client %q has role %q, expected one of %q", name, role, allowed)

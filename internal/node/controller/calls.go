@@ -32,16 +32,16 @@ func (s *store) answerPoll(ctx context.Context, caller string, report control.Re
 		return control.Update{}, fmt.Errorf("node %q is not in the cluster's inventory: add it with `decoysplice config apply`", caller)
 	}
 	report.Failure = strings.ToValidUTF8(report.Failure[:min(len(report.Failure), control.MaxFailureLength)], "")
-	knownConflict := report.IdentityConflict
-	report.IdentityConflict = control.IdentityConflict{}
+	knownConflict, mayLackRevocations := report.IdentityConflict, report.MayLackRevocations
+	report.IdentityConflict, report.MayLackRevocations = control.IdentityConflict{}, false
 	if err := s.registerMember(ctx, caller, report); err != nil {
 		return control.Update{}, markUnavailable("register the node", err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, control.PollInterval)
 	defer cancel()
 	for {
-		var update control.Update
 		current := s.getSnapshot()
+		update := control.Update{HasAllRevocations: current.unverifiedRevision == 0 || s.trustsRevocations}
 		if current.settings.Version > report.SettingsVersion {
 			update.Settings, update.CompiledInventory = &current.settings, current.compiledInventory
 		}
@@ -54,7 +54,8 @@ func (s *store) answerPoll(ctx context.Context, caller string, report control.Re
 		if role == pki.RoleProxy && report.IdentityDigest != "" {
 			update.IdentityConflict = current.findIdentityConflict(caller, report.IdentityDigest)
 		}
-		if update.Settings != nil || update.Table != nil || update.IdentityConflict != knownConflict || update.Signature != nil && !report.IsSigned || ctx.Err() != nil {
+		if update.Settings != nil || update.Table != nil || update.IdentityConflict != knownConflict || update.Signature != nil && !report.IsSigned ||
+			update.HasAllRevocations && mayLackRevocations || ctx.Err() != nil {
 			return update, nil
 		}
 		select {
@@ -205,6 +206,9 @@ func (s *store) restoreSettings(ctx context.Context, caller string, lost control
 		}
 		if !current.settings.Lacks(lost.Settings.Lineage.ID, lost.Settings.History.GetLastID(), lost.Settings.Version) {
 			return response, nil
+		}
+		if err := s.checkFounding(lost.Settings); err != nil {
+			return response, err
 		}
 		next, err := current.settings.RestoreFrom(lost.Settings, current.deployment, time.Now())
 		if err != nil {

@@ -57,6 +57,9 @@ type controller struct {
 	trustsRevocations bool
 	// startedWithoutMajority is true if etcd has started from this disk, or from none.
 	startedWithoutMajority bool
+	// learnedControllers is nil until checkFounding fails. It then sets discardsData, for the next start of etcd.
+	learnedControllers atomic.Pointer[[]config.Controller]
+	discardsData       atomic.Bool
 }
 
 // Run runs the controller node until ctx ends. trustsDisk lets it vote with its own
@@ -104,6 +107,7 @@ func (c *controller) run(ctx context.Context, metrics *monitor.Monitor) error {
 	getDiskState.Handle(mux, c.readDiskState)
 	handleWhenReady(c, mux, control.Poll, (*store).answerPoll)
 	handleWhenReady(c, mux, control.RestoreSettings, (*store).restoreSettings)
+	handleWhenReady(c, mux, announceSettings, (*store).handleAnnouncement)
 	handleWhenReady(c, mux, control.ApplyChange, (*store).applyChange)
 	handleWhenReady(c, mux, control.GetStatus, (*store).getStatus)
 	group, ctx := errgroup.WithContext(ctx)
@@ -200,6 +204,8 @@ func (c *controller) runMember(ctx context.Context) error {
 		case <-etcd.Server.ReadyNotify():
 		}
 		current := newStore(client, etcd.Server, c.deployment.Path, c, c.credentials)
+		current.trustsRevocations = c.trustsRevocations
+		current.checkFounding = func(lost control.Settings) error { return c.checkFounding(current, lost) }
 		// A read fails if the leader changes, and a new voter's restart could cost the majority.
 		const retryLimit = 10
 		err := current.initialize(ctx, c.readInitialSettings, c.startedWithoutMajority)
@@ -214,6 +220,7 @@ func (c *controller) runMember(ctx context.Context) error {
 		slog.Info("controller is ready")
 		group.Go(func() error { return current.followChanges(ctx) })
 		group.Go(func() error { c.followReturnTTL(ctx, current); return nil })
+		group.Go(func() error { c.announceCluster(ctx, current); return nil })
 		current.reconcileAsLeader(ctx)
 		return nil
 	})

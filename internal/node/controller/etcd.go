@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -54,6 +55,12 @@ func (c *controller) hasData() bool {
 func (c *controller) startEtcd(ctx context.Context) (*embed.Etcd, error) {
 	const warningInterval = 10 * time.Second
 	etcdConfig := c.buildEtcdConfig()
+	if c.discardsData.Load() {
+		if err := os.RemoveAll(etcdConfig.Dir); err != nil {
+			return nil, err
+		}
+		c.discardsData.Store(false)
+	}
 	for warningTime := time.Now(); ; {
 		admitted, err := c.askPeers(ctx)
 		members := admitted.Members
@@ -108,6 +115,8 @@ func (c *controller) buildEtcdConfig() *embed.Config {
 	etcdConfig.ListenPeerUrls, etcdConfig.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: "127.0.0.1:0"}}, []url.URL{*getPeerURL(c.node)}
 	etcdConfig.ListenClientUrls, etcdConfig.AdvertiseClientUrls = nil, nil
 	etcdConfig.InitialCluster = etcdConfig.InitialClusterFromName(c.node.Name)
+	// A new cluster must not take the messages of an earlier one with the same founder.
+	etcdConfig.InitialClusterToken = strconv.FormatUint(rand.Uint64(), 16)
 	etcdConfig.PeerTLSInfo = transport.TLSInfo{
 		CertFile: files.Certificate, KeyFile: files.Key, TrustedCAFile: files.Authority,
 		ClientCertAuth:   true,

@@ -47,7 +47,11 @@ func (c *controller) loadPeerRecord() (record peerRecord) {
 
 // listKnownControllers includes those of the local file, since the record may come from an old disk.
 func (c *controller) listKnownControllers() []config.Controller {
-	return config.MergeControllers(c.loadPeerRecord().Controllers, c.deployment.Controllers)
+	known := config.MergeControllers(c.loadPeerRecord().Controllers, c.deployment.Controllers)
+	if learned := c.learnedControllers.Load(); learned != nil {
+		return config.MergeControllers(known, *learned)
+	}
+	return known
 }
 
 // listVoters is listKnownControllers without those that were removed or have moved to another address.

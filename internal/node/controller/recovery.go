@@ -28,6 +28,8 @@ type diskState struct {
 	// IsVoting is true while the controller's etcd member runs or is about to.
 	IsVoting        bool  `json:"is_voting"`
 	SettingsVersion int64 `json:"settings_version"`
+	// ClusterID is that of the running etcd member, or 0.
+	ClusterID uint64 `json:"cluster_id,omitempty"`
 }
 
 func (c *controller) getVersionPath() string {
@@ -42,7 +44,11 @@ func (c *controller) readDiskState(context.Context, string, struct{}) (diskState
 	// A missing or damaged file counts as version 0, the oldest.
 	text, _ := os.ReadFile(c.getVersionPath())
 	version, _ := strconv.ParseInt(string(text), 10, 64)
-	return diskState{IsVoting: c.isVoting.Load(), SettingsVersion: version}, nil
+	state := diskState{IsVoting: c.isVoting.Load(), SettingsVersion: version}
+	if current := c.store.Load(); current != nil {
+		state.ClusterID = uint64(current.server.Cluster().ID())
+	}
+	return state, nil
 }
 
 // confirmVersion waits until a majority of controllers has recorded version.

@@ -43,6 +43,10 @@ type store struct {
 	snapshot    atomic.Pointer[snapshot]
 	// readyTime is the end of initialize.
 	readyTime time.Time
+	// trustsRevocations is that of the controller.
+	trustsRevocations bool
+	// checkFounding is controller.checkFounding.
+	checkFounding func(lost control.Settings) error
 }
 
 // versionRecorder keeps the versions that recovery.go describes.
@@ -68,7 +72,7 @@ type snapshot struct {
 	unverifiedRevision int64
 	// superseded is closed when a newer snapshot exists.
 	superseded chan struct{}
-	// updated is closed when newer settings or a newer table exist. Polls wait for
+	// updated is closed when the settings, the table or unverifiedRevision have changed. Polls wait for
 	// it, so that one member's report does not wake all others.
 	updated chan struct{}
 }
@@ -153,7 +157,7 @@ func (s *store) publishSnapshot(revision int64, entries []*mvccpb.KeyValue) erro
 			return err
 		}
 	}
-	if next.settingsRevision != previous.settingsRevision || next.tableRevision != previous.tableRevision {
+	if next.settingsRevision != previous.settingsRevision || next.tableRevision != previous.tableRevision || next.unverifiedRevision != previous.unverifiedRevision {
 		next.updated = make(chan struct{})
 		defer close(previous.updated)
 	}
