@@ -32,6 +32,8 @@ type Descriptor struct {
 	IsDeterministic func(input Message) bool
 	// IsReadOnlyRequest decides IsReadOnly for inputs that have Submit or a protocol-specific kind.
 	IsReadOnlyRequest func(input Message) bool
+	// MayCompleteWrite reports whether input, which is read-only and has Submit, can make an earlier write of its connection take effect.
+	MayCompleteWrite func(input Message) bool
 	// IsIndependent reports whether input starts a read-only command whose output is the same beside other such commands.
 	IsIndependent func(input Message) bool
 	// ListPaths returns the files that input may name.
@@ -73,6 +75,9 @@ func (d Descriptor) FillDefaults() *Descriptor {
 	}
 	if d.IsReadOnlyRequest == nil {
 		d.IsReadOnlyRequest = func(input Message) bool { return !input.Has(Submit) }
+	}
+	if d.MayCompleteWrite == nil {
+		d.MayCompleteWrite = func(Message) bool { return false }
 	}
 	if d.ListPaths == nil {
 		d.ListPaths = func(Message) []string { return nil }

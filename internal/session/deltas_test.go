@@ -350,6 +350,29 @@ func TestWriteOfAThirdPartyIsConfirmedOnlyAfterItsPin(t *testing.T) {
 	}
 }
 
+func TestCommitOfAThirdPartysWriteIsLoggedOrPinsTheVisit(t *testing.T) {
+	for _, readCount := range []int{1, 200} {
+		h := newHarness(t, Options{Retention: true})
+		h.isExternal, h.visitStatus.RemainingSize = true, 1000
+		h.runExchange("commit", "nothing")
+		h.sendOnChannel(0, "write", protocol.Submit)
+		h.printOnChannel(0, 0, "ok", protocol.End)
+		h.expectEffects("send 0 write", "deliver ok", "append 1 with 5 messages")
+		for range readCount {
+			h.runExchange("read", "nothing")
+		}
+		h.sendOnChannel(0, "commit", protocol.Submit)
+		h.printOnChannel(0, 0, "ok", protocol.End)
+		expected := []string{"send 0 commit", "deliver ok", "append 2 with 4 messages"}
+		if readCount > 1 {
+			expected = expected[:2]
+		}
+		if h.expectEffects(expected...); h.visitStatus.HasUnloggedWrites != (readCount > 1) {
+			t.Errorf("after %d reads, HasUnloggedWrites is %t", readCount, h.visitStatus.HasUnloggedWrites)
+		}
+	}
+}
+
 func TestSessionThatOverlapsAThirdPartysWriteIsNotHandedOff(t *testing.T) {
 	for isOverlapping, expected := range map[bool][]string{
 		false: {"open 1 full"},

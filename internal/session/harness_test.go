@@ -227,6 +227,8 @@ func (h *harness) IsReadOnly(input protocol.Message) bool {
 	return !strings.HasPrefix(input.Command, "write")
 }
 
+func (h *harness) MayCompleteWrite(input protocol.Message) bool { return input.Command == "commit" }
+
 func (h *harness) BuildSubstitutes(refused []protocol.Message, _ protocol.Message) []protocol.Message {
 	if refused[0].Command != "substitutable" {
 		return nil

@@ -18,6 +18,8 @@ const excerptSizeLimit = protocol.MaxDataSize / 2
 type hiddenWriteState struct {
 	// isSet is set by the first write, and isUnlogged once the log lacks one.
 	isSet, isUnlogged bool
+	// hasSentWrite is set before the first write has a reply.
+	hasSentWrite bool
 	// loggedOffset is the offset up to which the log has the transcript.
 	loggedOffset int64
 }
@@ -65,14 +67,18 @@ func (vk *visitKeeper) observeExcerpts() {
 
 // observeHiddenWrite is given each input of a cheap primary, and its exchange or nil.
 func (vk *visitKeeper) observeHiddenWrite(x *exchange, input protocol.Message) {
-	if !vk.options.Retention || !vk.pool.IsExternal(vk.primary.decoy) || vk.semantics.IsReadOnly(input) {
+	if !vk.options.Retention || !vk.pool.IsExternal(vk.primary.decoy) {
 		return
 	}
-	if x != nil {
+	h := &vk.visit.hidden
+	if vk.semantics.IsReadOnly(input) && (!h.hasSentWrite || !input.Has(protocol.Submit) || !vk.semantics.MayCompleteWrite(input)) {
+		return
+	}
+	if h.hasSentWrite = true; x != nil {
 		x.hasHiddenWrite = true
 	}
 	if input.Kind == protocol.KindRaw { // It has no reply whose end would confirm it.
-		vk.visit.hidden.isSet, vk.visit.hidden.isUnlogged = true, true
+		h.isSet, h.isUnlogged = true, true
 	}
 }
 

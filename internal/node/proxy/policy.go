@@ -102,6 +102,10 @@ func (c *connection) isReadOnly(input protocol.Message) bool {
 	return c.getDescriptor().IsReadOnly(input)
 }
 
+func (p *policy) MayCompleteWrite(input protocol.Message) bool {
+	return p.getDescriptor().MayCompleteWrite(input)
+}
+
 func (p *policy) ListPaths(input protocol.Message) []string {
 	return p.getDescriptor().ListPaths(input)
 }

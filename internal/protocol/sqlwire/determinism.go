@@ -14,6 +14,7 @@ var (
 	sqlQuoted      = regexp.MustCompile("'[^']*'|\"[^\"]*\"|`[^`]*`")
 	sqlUnknownText = regexp.MustCompile(`\\|\$[^0-9]|/\*|--|#`)
 	sqlReader      = regexp.MustCompile(`^\s*($|(select|show|describe|begin|start|commit|rollback|use)\b)`)
+	sqlQuery       = regexp.MustCompile(`^\s*(select|show|describe)\b[^;]*[;\s]*$`)
 	sqlWriter      = regexp.MustCompile(`^\s*(select|insert|update|delete|set|drop|truncate|create (temp(orary)? )?(table|index|database|schema))\b`)
 	sqlStore       = regexp.MustCompile(`\binto\b|:=`)
 	// sqlLeadingComment matches the comment with which a driver names itself. MySQL runs one that has a "!".
@@ -45,6 +46,10 @@ func CompleteDescriptor(hasCompleteCommand func(protocol.Message) bool, descript
 	descriptor.IsDeterministic = func(input protocol.Message) bool { return isDescribed(input) && isDeterministicSQL(input.Command) }
 	descriptor.IsReadOnlyRequest = func(input protocol.Message) bool {
 		return isDescribed(input) && (!input.Has(protocol.Submit) || isReadOnlySQL(input.Command))
+	}
+	// Besides COMMIT, a BEGIN, a change of autocommit, and a Sync without text can end a transaction.
+	descriptor.MayCompleteWrite = func(input protocol.Message) bool {
+		return !sqlQuery.MatchString(strings.ToLower(input.Command))
 	}
 	return descriptor
 }

@@ -13,8 +13,10 @@ var Descriptor = protocol.Descriptor{
 	HasDeltas:         true,
 	IsDeterministic:   determinism.IsDeterministic,
 	IsReadOnlyRequest: determinism.IsReadOnly,
-	IsIndependent:     determinism.IsIndependent,
-	ListPaths:         determinism.ListPaths,
-	GetJobDuration:    determinism.GetJobDuration,
-	BuildSubstitutes:  shell.BuildSubstitutes,
+	// A line can end a compound command, or continue one that ends in a backslash.
+	MayCompleteWrite: func(input protocol.Message) bool { return input.Kind == shell.KindData },
+	IsIndependent:    determinism.IsIndependent,
+	ListPaths:        determinism.ListPaths,
+	GetJobDuration:   determinism.GetJobDuration,
+	BuildSubstitutes: shell.BuildSubstitutes,
 }
