@@ -63,12 +63,15 @@ func (c *channel) connectForward(host string, port uint16) (_ *endpoint, failure
 	if err != nil {
 		return nil, shell.UnknownHostText
 	}
-	source := netip.IPv4Unspecified()
+	source, isLocal := netip.IPv4Unspecified(), address.IsLoopback() || address.IsUnspecified() || address == c.session.binding.Target.Addr().Unmap()
 	switch {
-	case address.IsLoopback() && address.Is6():
+	case isLocal && address.Is6():
 		source = address
 	case address.Is6():
 		return nil, describeErrno(unix.ENETUNREACH)
+	}
+	if isLocal {
+		c.session.sandbox.interceptor.PrepareGuestSocket()
 	}
 	flow := &control.Dial{Source: netip.AddrPortFrom(source, 0), Target: netip.AddrPortFrom(address, port)}
 	c.session.sandbox.interceptor.PrepareConnection("", flow.Target)
@@ -101,13 +104,13 @@ func waitForConnection(socket *endpoint) unix.Errno {
 	return result
 }
 
-// resolveHost uses the sandbox's own /etc/hosts and name server.
+// resolveHost uses the sandbox's own /etc/hosts and name server. Its eth0 may have no IPv4 address.
 func (s *Sandbox) resolveHost(ctx context.Context, host string) (netip.Addr, error) {
 	if address, err := netip.ParseAddr(host); err == nil {
 		return address.Unmap(), nil
 	}
 	const maxOutputSize = 4096
-	output, err := s.ReadOutput(ctx, Command{Script: `getent ahostsv4 -- "$HOST"`, Environment: []string{"HOST=" + host}, User: "root"}, maxOutputSize)
+	output, err := s.ReadOutput(ctx, Command{Script: `getent --no-addrconfig ahostsv4 -- "$HOST"`, Environment: []string{"HOST=" + host}, User: "root"}, maxOutputSize)
 	if err != nil {
 		return netip.Addr{}, err
 	}
