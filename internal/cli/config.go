@@ -126,6 +126,9 @@ func newConfigApplyCommand() *cobra.Command {
 			}
 			release, err := cluster.fenceRemovedMachines(command.Context(), previous)
 			defer release()
+			if err == nil {
+				err = cluster.checkRemovedDecoys(command.Context(), previous)
+			}
 			if err != nil {
 				return err
 			}

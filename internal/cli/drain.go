@@ -43,8 +43,8 @@ func newDrainCommand() *cobra.Command {
 		if err := cluster.applyChange(command, control.Change{Drain: map[string]bool{name: !*undo}}); err != nil || !*wait {
 			return err
 		}
-		if node.Role == pki.RoleAgent {
-			return monitorClient{node: node, credentials: cluster.credentials}.waitForNoLeases(command)
+		if agent, err := config.Find(cluster.deployment.Agents, name); err == nil {
+			return cluster.waitForAgent(command, agent)
 		}
 		for _, proxy := range proxies {
 			if err := cluster.waitUntilDrained(command, monitorClient{node: proxy.Node, credentials: cluster.credentials}); err != nil {
@@ -65,7 +65,7 @@ func (c *clusterClient) waitForCellAgents(command *cobra.Command, cellName strin
 		if agent.Cell != cellName {
 			continue
 		}
-		if err := (monitorClient{node: agent.Node, credentials: c.credentials}).waitForNoLeases(command); err != nil {
+		if err := c.waitForAgent(command, agent); err != nil {
 			return err
 		}
 	}

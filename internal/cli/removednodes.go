@@ -26,7 +26,7 @@ func (c *clusterClient) fenceRemovedMachines(ctx context.Context, previous *conf
 		refusals := make([]error, len(previous.Agents))
 		var calls sync.WaitGroup
 		for index, node := range previous.Agents {
-			if names := c.deployment.ListRemovedMachines(node); len(names) > 0 && c.deployment.ReturnTTL > 0 && previous.ReturnTTL > 0 {
+			if names := c.deployment.ListRemovedDecoys(node); len(names) > 0 && c.deployment.ReturnTTL > 0 && previous.ReturnTTL > 0 {
 				calls.Go(func() {
 					refusals[index] = fenceMachines(ctx, client, node, agent.Fence{DecoyNames: names, Duration: duration})
 				})

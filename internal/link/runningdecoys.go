@@ -9,4 +9,6 @@ type RunningDecoys map[string]RunningDecoy
 type RunningDecoy struct {
 	Tier      protocol.Tier `json:"tier"`
 	Protocols []string      `json:"protocols"`
+	// ListedProtocols are those of the host's deployment file, which may name one that no bundled decoy has.
+	ListedProtocols []string `json:"listed_protocols,omitempty"`
 }

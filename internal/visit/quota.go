@@ -61,6 +61,7 @@ func (d *Directory) RegisterMetrics(registry *monitor.Monitor, isOwner func() bo
 		return float64(d.usage.getNodeLimit())
 	})
 	registry.AddGauge("visits_unarchived", "Visits of which the node is an owner, and whose slot has the only copy of a write.", func() float64 { return float64(d.countDirtyVisits()) })
+	registry.AddGaugeSet("visits_with_one_copy", "Visits of which the node is an owner, by the decoy that has the only copy of a write.", "decoy", d.countOnlyCopies)
 	registry.AddFlag("visit_owner_recovering", "1 until the node has caught up from the other owners of its visits, and their files have two copies.", func() bool { return isOwner() && d.IsRecovering() })
 }
 

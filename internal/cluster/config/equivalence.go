@@ -21,14 +21,14 @@ func (h DecoyHost) HasSameLink(other DecoyHost) bool {
 		h.External == nil && other.External == nil && h.IsVM() == other.IsVM()
 }
 
-// ListRemovedMachines returns the full machines of earlier, an agent of a previous inventory, whose slots d ends.
-func (d *Deployment) ListRemovedMachines(earlier Agent) (names []string) {
+// ListRemovedDecoys returns the decoys of earlier, an agent of a previous inventory, whose sessions and slots d ends.
+func (d *Deployment) ListRemovedDecoys(earlier Agent) (names []string) {
 	agent, _ := Find(d.Agents, earlier.Name) // A removed one has no host.
 	for _, host := range earlier.Hosts {
 		index := slices.IndexFunc(agent.Hosts, func(next DecoyHost) bool { return host.HasSameLink(next) || host.IsEquivalent(next) })
 		for _, member := range host.Decoys {
 			isSame := func(next Decoy) bool { return next.Name == member.Name && next.Tier == member.Tier }
-			if member.Tier == protocol.Full && (index < 0 || !slices.ContainsFunc(agent.Hosts[index].Decoys, isSame)) {
+			if index < 0 || !slices.ContainsFunc(agent.Hosts[index].Decoys, isSame) {
 				names = append(names, member.Name)
 			}
 		}

@@ -94,7 +94,7 @@ func (h *hostState) checkDecoysLocked() error {
 			return fmt.Errorf("decoy host %s does not run the %s decoy %s: restart it with the current deployment file", h.Name, member.Tier, member.Name)
 		}
 		for _, name := range member.Protocols {
-			if member.lacksProtocolLocked(name) {
+			if member.lacksProtocolLocked(name) && !slices.Contains(h.runningDecoys[member.Name].ListedProtocols, name) {
 				return fmt.Errorf("decoy host %s does not serve %s on the decoy %s: restart it with the current deployment file", h.Name, name, member.Name)
 			}
 		}

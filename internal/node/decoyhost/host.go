@@ -67,8 +67,9 @@ type Host struct {
 // member is one decoy. It has either emulators or a machine.
 type member struct {
 	standin.Decoy
-	emulators map[string]decoy.Emulator // by protocol
-	machine   *full.Machine
+	emulators       map[string]decoy.Emulator // by protocol
+	machine         *full.Machine
+	listedProtocols []string
 }
 
 // New starts the decoys in settings.
@@ -92,7 +93,7 @@ func New(deployment *config.Deployment, settings config.DecoyHost) (*Host, error
 	positions, emulators := numberDecoys(deployment), newEmulatorCache(deployment)
 	var starts errgroup.Group
 	for _, entry := range settings.Decoys {
-		added := &member{Decoy: positions[entry.Name]}
+		added := &member{Decoy: positions[entry.Name], listedProtocols: entry.Protocols}
 		h.members[entry.Name] = added
 		starts.Go(func() (err error) {
 			if entry.Tier == protocol.Cheap {
@@ -215,7 +216,7 @@ func (h *Host) listDecoys() link.RunningDecoys {
 	running := link.RunningDecoys{}
 	for name, listed := range h.members {
 		if listed.machine != nil {
-			running[name] = link.RunningDecoy{Tier: protocol.Full, Protocols: listed.machine.Protocols()}
+			running[name] = link.RunningDecoy{Tier: protocol.Full, Protocols: listed.machine.Protocols(), ListedProtocols: listed.listedProtocols}
 		} else {
 			running[name] = link.RunningDecoy{Tier: protocol.Cheap, Protocols: slices.Collect(maps.Keys(listed.emulators))}
 		}
