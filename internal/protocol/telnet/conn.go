@@ -59,6 +59,8 @@ type serverConn struct {
 	keyboard     shell.Keyboard
 	reportedSize shell.Size
 	hasExited    bool
+	// echoFilter is nil unless the client has refused echo at its login.
+	echoFilter *echoFilter
 	// isRestored is set from RestoreSnapshot until the first Read.
 	isRestored bool `snapshot:"-"`
 }
@@ -66,6 +68,9 @@ type serverConn struct {
 // startShell queues the inputs with which an SSH client would ask for a login shell on a terminal.
 func (c *serverConn) startShell(terminalName string) {
 	setup, _ := json.Marshal(shell.Setup{Terminal: &shell.Terminal{Term: terminalName, Size: c.size}}) // It is plain data.
+	if c.server[optionEcho] == stateRefused {
+		c.echoFilter = &echoFilter{}
+	}
 	c.reportedSize, c.inputs = c.size, []protocol.Message{
 		{Channel: shellChannel, Kind: shell.KindSetup, Flags: protocol.Continue, Data: setup},
 		{Channel: shellChannel, Kind: shell.KindShell},
@@ -97,6 +102,9 @@ func (c *serverConn) takeInput() (input protocol.Message, isFound bool, err erro
 		input, c.reportedSize = protocol.Message{Kind: shell.KindResize, Flags: protocol.Continue, Data: size}, c.size
 	case len(c.keys) > 0:
 		input, c.keys = c.keyboard.SplitKeys(c.keys, protocol.Interactive)
+		if c.echoFilter != nil {
+			c.echoFilter.observeKeys(input)
+		}
 	default:
 		return input, false, nil
 	}
@@ -179,6 +187,9 @@ func (c *serverConn) Write(outputs ...protocol.Message) error {
 			continue
 		}
 		c.keyboard.ObserveOutput(output, c.reportedSize, c.host)
+		if output.Kind == shell.KindData && c.echoFilter != nil && c.server[optionEcho] == stateRefused {
+			output.Data = c.echoFilter.filterOutput(output)
+		}
 		if output.Kind == shell.KindData || output.Kind == shell.KindStderr {
 			text = append(text, output.Data...)
 		}

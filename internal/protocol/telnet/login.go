@@ -43,7 +43,6 @@ func (d *loginDialog) negotiateOptions() error {
 }
 
 func (d *loginDialog) runRounds() error {
-	const restartOnXON = 3
 	identityOptions := []byte{optionTerminalType, optionTerminalSpeed, optionDisplay, optionEnvironment, optionOldEnvironment}
 	d.requestOptions(commandWill, optionAuthentication, optionEncryption)
 	d.requestOptions(commandDo, identityOptions...)

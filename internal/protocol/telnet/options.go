@@ -35,6 +35,8 @@ const (
 	parameterSend = 1
 	// parameterSpecialKeys is SLC of RFC 1184.
 	parameterSpecialKeys = 3
+	// restartOnXON is RESTART-XON of RFC 1372.
+	restartOnXON = 3
 )
 
 // The options that the server lets a client enable, on either side.
@@ -173,6 +175,9 @@ func (n *negotiator) startClientOption(option byte) {
 }
 
 func (n *negotiator) handleSubnegotiation(option byte, parameters []byte) {
+	if option == optionStatus && n.server[option].isEnabled() && bytes.HasPrefix(parameters, []byte{parameterSend}) {
+		n.sendStatus()
+	}
 	if option >= optionCount || !n.client[option].isEnabled() || len(parameters) == 0 {
 		return
 	}
@@ -182,6 +187,24 @@ func (n *negotiator) handleSubnegotiation(option byte, parameters []byte) {
 	} else if n.report != nil {
 		n.report.addValue(option, parameters[0], parameters[1:])
 	}
+}
+
+// sendStatus lists the options that are enabled or requested (RFC 859).
+func (n *negotiator) sendStatus() {
+	status := []byte{parameterIs}
+	for option := range byte(optionCount) {
+		if state := n.server[option]; state.isEnabled() || state == stateRequested {
+			status = append(status, commandWill, option)
+		}
+		if state := n.client[option]; state.isEnabled() || state == stateRequested {
+			status = append(status, commandDo, option)
+		}
+	}
+	if n.client[optionFlowControl].isEnabled() {
+		const flowControlOn = 1
+		status = append(status, commandSB, optionFlowControl, flowControlOn, commandSE, commandSB, optionFlowControl, restartOnXON, commandSE)
+	}
+	n.sendSubnegotiation(optionStatus, status...)
 }
 
 func (r *clientReport) addValue(option, qualifier byte, value []byte) {

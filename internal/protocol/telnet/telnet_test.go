@@ -179,6 +179,42 @@ func TestRefusingClientGetsNoEcho(t *testing.T) {
 	}, refusingClient, []step{{"rox\x7fot\r\x00", "Password: "}, {"secret\n", "\r\n"}})
 }
 
+// The expected bytes are those of telnetd and bash.
+func TestShellOfARefusingClientHasNoEcho(t *testing.T) {
+	runSession(t, func(s *session) {
+		for _, test := range []struct{ keys, echo, output, expected string }{
+			{"echo a\r\n", "echo a\r\n", "a\r\n# ", "a\r\n# "},
+			{"\r\n", "\r\n", "# ", "# "},
+			{"true\r\n", "true\r\n", "\x1b[?2004l\r\x1b[?2004h# ", "\x1b[?2004l\r\x00\r\n\x1b[?2004h# "},
+			{"ab", "ab", "", ""},
+			{"\x7f", "\b \b", "", ""},
+			{"\x03", "^C", "\r\n# ", "^C\r\n# "},
+			{"true " + strings.Repeat("x", 200) + "\r\n", "\r<xxxx\r\n", "# ", "# "},
+			// After `stty -echo`, a decoy takes the first line of output for echo.
+			{"echo echo\r\n", "echo\r\n", "# ", "echo\r\n# "},
+		} {
+			s.runSteps(step{test.keys, ""})
+			testenv.RequireNoError(t, s.conn.Write(protocol.Message{Channel: shellChannel, Kind: shell.KindData, Flags: protocol.Opaque, Data: []byte(test.echo)},
+				protocol.Message{Channel: shellChannel, Kind: shell.KindData, Data: []byte(test.output)}))
+			s.runSteps(step{"", test.expected})
+		}
+	}, refusingClient, []step{{"root\r\n", "Password: "}, {"secret\r\n", "\r\n"}})
+}
+
+func TestStatusListsTheEnabledOptions(t *testing.T) {
+	const request = "\xff\xfa\x05\x01\xff\xf0"
+	runSession(t, func(s *session) {
+		s.runSteps(step{request, "\xff\xfa\x05\x00\xfd\x00\xfb\x01\xfb\x03\xfb\x05\xfd\x18\xfd \xfd!\xfa!\x01\xf0\xfa!\x03\xf0\xff\xf0"})
+	}, []step{
+		{"", firstRound},
+		{"\xff\xfe%\xff\xfe&\xff\xfb\x18\xff\xfb \xff\xfc#\xff\xfc'\xff\xfc$", "\xff\xfa \x01\xff\xf0\xff\xfa\x18\x01\xff\xf0"},
+		{"\xff\xfa \x0038400,38400\xff\xf0\xff\xfa\x18\x00xterm\xff\xf0", secondRound},
+		{"\xff\xfd\x03\xff\xfc\x01\xff\xfc\"\xff\xfc\x1f\xff\xfd\x05\xff\xfb!", thirdRound + "\xff\xfa!\x03\xff\xf0\x00"},
+		{"\xff\xfd\x01\xff\xfc\x06\xff\xfb\x00", banner + loginPrompt},
+	})
+	runSession(t, func(s *session) { s.runSteps(step{request, ""}) }, refusingClient)
+}
+
 func TestCredentialsEndAtANul(t *testing.T) {
 	runSession(t, func(s *session) {
 		s.expectEvents(event.Login{Method: "password", User: "root\x00", Credential: "secret\x00", Success: true},
