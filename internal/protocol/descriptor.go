@@ -32,8 +32,9 @@ type Descriptor struct {
 	IsDeterministic func(input Message) bool
 	// IsReadOnlyRequest decides IsReadOnly for inputs that have Submit or a protocol-specific kind.
 	IsReadOnlyRequest func(input Message) bool
-	// MayCompleteWrite reports whether input, which is read-only and has Submit, can make an earlier write of its connection take effect.
-	MayCompleteWrite func(input Message) bool
+	// MayHideWrite reports whether input, although IsReadOnly, may write on a server that reports no deltas.
+	// Once the visit has written, a text proves nothing: it may commit a transaction, or name the visit's own code.
+	MayHideWrite func(input Message, hasVisitWritten bool) bool
 	// IsIndependent reports whether input starts a read-only command whose output is the same beside other such commands.
 	IsIndependent func(input Message) bool
 	// ListPaths returns the files that input may name.
@@ -76,8 +77,8 @@ func (d Descriptor) FillDefaults() *Descriptor {
 	if d.IsReadOnlyRequest == nil {
 		d.IsReadOnlyRequest = func(input Message) bool { return !input.Has(Submit) }
 	}
-	if d.MayCompleteWrite == nil {
-		d.MayCompleteWrite = func(Message) bool { return false }
+	if d.MayHideWrite == nil {
+		d.MayHideWrite = func(Message, bool) bool { return false }
 	}
 	if d.ListPaths == nil {
 		d.ListPaths = func(Message) []string { return nil }

@@ -373,6 +373,18 @@ func TestCommitOfAThirdPartysWriteIsLoggedOrPinsTheVisit(t *testing.T) {
 	}
 }
 
+func TestKeyThatMaySubmitALinePinsTheVisit(t *testing.T) {
+	for key, isWrite := range map[string]bool{"a": false, "\x0f": true} {
+		h := newHarness(t, Options{Retention: true})
+		h.isExternal = true
+		h.machine.HandleInput(protocol.Message{Kind: protocol.FirstKind, Flags: protocol.Interactive, Data: []byte(key)})
+		h.advanceClock(0)
+		if h.machine.HandleDisconnect(h.now, "reset"); h.visitStatus.HasUnloggedWrites != isWrite {
+			t.Errorf("after the key %q, HasUnloggedWrites is %t", key, !isWrite)
+		}
+	}
+}
+
 func TestSessionThatOverlapsAThirdPartysWriteIsNotHandedOff(t *testing.T) {
 	for isOverlapping, expected := range map[bool][]string{
 		false: {"open 1 full"},

@@ -227,7 +227,9 @@ func (h *harness) IsReadOnly(input protocol.Message) bool {
 	return !strings.HasPrefix(input.Command, "write")
 }
 
-func (h *harness) MayCompleteWrite(input protocol.Message) bool { return input.Command == "commit" }
+func (h *harness) MayHideWrite(input protocol.Message, hasVisitWritten bool) bool {
+	return input.Command == "commit" && hasVisitWritten || string(input.Data) == "\x0f"
+}
 
 func (h *harness) BuildSubstitutes(refused []protocol.Message, _ protocol.Message) []protocol.Message {
 	if refused[0].Command != "substitutable" {

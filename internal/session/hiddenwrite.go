@@ -71,13 +71,13 @@ func (vk *visitKeeper) observeHiddenWrite(x *exchange, input protocol.Message) {
 		return
 	}
 	h := &vk.visit.hidden
-	if vk.semantics.IsReadOnly(input) && (!h.hasSentWrite || !input.Has(protocol.Submit) || !vk.semantics.MayCompleteWrite(input)) {
+	if vk.semantics.IsReadOnly(input) && !vk.semantics.MayHideWrite(input, h.hasSentWrite || vk.visit.status.HasHiddenWrites) {
 		return
 	}
 	if h.hasSentWrite = true; x != nil {
 		x.hasHiddenWrite = true
 	}
-	if input.Kind == protocol.KindRaw { // It has no reply whose end would confirm it.
+	if input.Kind == protocol.KindRaw || x == nil { // It has no reply whose end would confirm it.
 		h.isSet, h.isUnlogged = true, true
 	}
 }
@@ -160,7 +160,7 @@ func (cl *closer) logLastReads() {
 
 // abandonHiddenWrites runs at the close. A write without a reply may still have taken effect.
 func (cl *closer) abandonHiddenWrites() {
-	isUnlogged := cl.visit.hidden.isUnlogged || slices.ContainsFunc(cl.exchanges, func(x *exchange) bool { return x.hasHiddenWrite && x.submitted })
+	isUnlogged := cl.visit.hidden.isUnlogged || slices.ContainsFunc(cl.exchanges, func(x *exchange) bool { return x.hasHiddenWrite })
 	if cl.tier == protocol.Cheap && cl.primary != nil && !cl.visit.isStale && isUnlogged {
 		cl.markUnlogged()
 	}

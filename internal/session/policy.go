@@ -63,8 +63,8 @@ type Semantics interface {
 	// IsReadOnly reports whether input is known to change nothing that another
 	// connection can read, whatever the state of the machine.
 	IsReadOnly(input protocol.Message) bool
-	// MayCompleteWrite reports whether such an input, with Submit, can make an earlier write take effect, as a commit does.
-	MayCompleteWrite(input protocol.Message) bool
+	// MayHideWrite reports whether such an input may still write on a third-party decoy.
+	MayHideWrite(input protocol.Message, hasVisitWritten bool) bool
 	// IsIndependent reports whether input is a read-only command with a channel of its own, which does not look at other processes.
 	IsIndependent(input protocol.Message) bool
 	// ListPaths returns the files that input names, with "/" for any that it computes.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
@@ -107,6 +108,25 @@ func TestThirdPartyServerIsCheapDecoy(t *testing.T) {
 	expectEqual(t, run(fmt.Sprintf("chmod +x %s/file; grep -r kept %[1]s", directory)), directory+"/file:kept")
 	g.expectSession("full", "committed")
 	expectEqual(t, run("ps -p "+pid+" -o comm="), "sleep")
+}
+
+func TestWritesThatResembleReadsFollowAThirdPartyVisit(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	testenv.RequireProgram(t, "/usr/sbin/sshd")
+	c := startCluster(t, lab.Options{CheapCounts: map[string]int{"ssh": 3}, Attachment: loadAttachment(t, "cheap-ssh.yaml"), ReturnTTL: time.Hour})
+	for name, write := range map[string]func(*target){
+		"jobs": func(g *target) { g.run(g.newSSHCommand("ssh", "target", "jobs -x touch /tmp/jobs"), nil) },
+		"key": func(g *target) {
+			g.run(g.newSSHCommand("ssh", "-tt", "target"), strings.NewReader("touch /tmp/key\x0f\x15exit\r"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := c.takeTarget(t, "ssh")
+			write(g)
+			expectEqual(t, g.openExecSession()("chmod +x /tmp; ls /tmp/"+name), "/tmp/"+name)
+		})
+	}
 }
 
 // runRedisCommands sends commands in one connection.

@@ -108,7 +108,7 @@ func (policy) IsDeterministic(input protocol.Message) bool {
 	return !strings.HasPrefix(input.Command, programJob)
 }
 
-func (policy) MayCompleteWrite(protocol.Message) bool { return false }
+func (policy) MayHideWrite(protocol.Message, bool) bool { return false }
 
 func (policy) IsReadOnly(input protocol.Message) bool {
 	return !strings.HasPrefix(input.Command, programWrite)

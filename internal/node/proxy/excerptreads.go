@@ -17,6 +17,9 @@ import (
 
 // excerptReads is what one handoff knows about those reads.
 type excerptReads struct {
+	// hasEvidentWrite is set by the first input that is not read-only. The replies before it are replayed only
+	// for what their inputs may hide, and are not compared, as those of a visit without writes are not.
+	hasEvidentWrite bool
 	// verified has the connections that only read, and have been replayed since the latest write.
 	verified map[[sha256.Size]byte]bool
 	// writtenWords has the arguments of the replayed writes.
@@ -38,7 +41,7 @@ func listArguments(command string) []string {
 // An entry without a write is appended at the close, so no other one follows it.
 func (v *visitReplay) isRepetition(first visit.Entry, messages []session.ExcerptEntry) bool {
 	if slices.ContainsFunc(messages, func(entry session.ExcerptEntry) bool {
-		return entry.Direction == protocol.Input && !v.relay.isReadOnly(entry.Message)
+		return entry.Direction == protocol.Input && (!v.relay.isReadOnly(entry.Message) || v.relay.policy.MayHideWrite(entry.Message, true))
 	}) {
 		return false
 	}
@@ -53,6 +56,7 @@ func (e *excerptReplay) observeInput(input protocol.Message) {
 	isWholeRequest := input.Has(protocol.Submit) && !input.Has(protocol.Continue|protocol.Interactive) && len(input.Data) > 0
 	switch {
 	case !r.isReadOnly(input):
+		reads.hasEvidentWrite = true
 		clear(reads.verified)
 		for _, word := range listArguments(input.Command) {
 			reads.writtenWords[word] = true

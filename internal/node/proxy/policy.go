@@ -102,8 +102,8 @@ func (c *connection) isReadOnly(input protocol.Message) bool {
 	return c.getDescriptor().IsReadOnly(input)
 }
 
-func (p *policy) MayCompleteWrite(input protocol.Message) bool {
-	return p.getDescriptor().MayCompleteWrite(input)
+func (p *policy) MayHideWrite(input protocol.Message, hasVisitWritten bool) bool {
+	return p.getDescriptor().MayHideWrite(input, hasVisitWritten)
 }
 
 func (p *policy) ListPaths(input protocol.Message) []string {

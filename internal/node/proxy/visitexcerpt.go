@@ -175,7 +175,7 @@ func (e *excerptReplay) verifyReply(ctx context.Context, channel uint32, command
 	if err != nil {
 		return err
 	}
-	if divergence := e.verifier.Compare(verify.Exchange{Command: command, Expected: e.expected[channel], Actual: reply}); divergence != nil {
+	if divergence := e.verifier.Compare(verify.Exchange{Command: command, Expected: e.expected[channel], Actual: reply}); divergence != nil && e.visit.reads.hasEvidentWrite {
 		if isVolatile, err := e.isVolatileRead(ctx, command); !isVolatile {
 			return errors.Join(fmt.Errorf("%w: the reply to %.200q differs: %s", session.ErrEarlierDivergence, command, divergence.Diff), err)
 		}

@@ -13,10 +13,9 @@ var (
 	// sqlQuoted matches a string or a quoted name. Their other forms contain one of sqlUnknownText.
 	sqlQuoted      = regexp.MustCompile("'[^']*'|\"[^\"]*\"|`[^`]*`")
 	sqlUnknownText = regexp.MustCompile(`\\|\$[^0-9]|/\*|--|#`)
-	sqlReader      = regexp.MustCompile(`^\s*($|(select|show|describe|begin|start|commit|rollback|use)\b)`)
-	sqlQuery       = regexp.MustCompile(`^\s*(select|show|describe)\b[^;]*[;\s]*$`)
+	sqlReader      = regexp.MustCompile(`^\s*($|(select|show|describe|begin|start transaction|commit|rollback|use)\b)`)
 	sqlWriter      = regexp.MustCompile(`^\s*(select|insert|update|delete|set|drop|truncate|create (temp(orary)? )?(table|index|database|schema))\b`)
-	sqlStore       = regexp.MustCompile(`\binto\b|:=`)
+	sqlStore       = regexp.MustCompile(`\b(into|atomic)\b|:=`)
 	// sqlLeadingComment matches the comment with which a driver names itself. MySQL runs one that has a "!".
 	sqlLeadingComment = regexp.MustCompile(`^/\*[^*!]*[^*!/]\*/`)
 	// sqlSessionWriter matches statements that change only their session, unless they match sqlServerScope.
@@ -47,9 +46,8 @@ func CompleteDescriptor(hasCompleteCommand func(protocol.Message) bool, descript
 	descriptor.IsReadOnlyRequest = func(input protocol.Message) bool {
 		return isDescribed(input) && (!input.Has(protocol.Submit) || isReadOnlySQL(input.Command))
 	}
-	// Besides COMMIT, a BEGIN, a change of autocommit, and a Sync without text can end a transaction.
-	descriptor.MayCompleteWrite = func(input protocol.Message) bool {
-		return !sqlQuery.MatchString(strings.ToLower(input.Command))
+	descriptor.MayHideWrite = func(input protocol.Message, hasVisitWritten bool) bool {
+		return hasVisitWritten && input.Has(protocol.Submit)
 	}
 	return descriptor
 }

@@ -6,14 +6,15 @@ import (
 	"decoysplice/internal/protocol"
 )
 
-func TestOnlyAPlainQueryCannotCompleteAWrite(t *testing.T) {
+func TestStatementIsAKnownReadOnlyBeforeTheFirstWrite(t *testing.T) {
 	descriptor := CompleteDescriptor(func(protocol.Message) bool { return true }, protocol.Descriptor{})
 	for command, expected := range map[string]bool{
-		"COMMIT": true, "end": true, "begin": true, "start transaction": true, "SET autocommit=1": true, "": true, "select 1; commit": true,
-		"SELECT * FROM t;": false, "show tables": false,
+		"COMMIT": true, "begin": true, "start transaction": true, "SET autocommit=1": true, "": true, "SELECT * FROM t;": true,
+		"start slave": false, "BEGIN NOT ATOMIC delete from t; END": false,
 	} {
-		if actual := descriptor.MayCompleteWrite(protocol.Message{Flags: protocol.Submit, Command: command}); actual != expected {
-			t.Errorf("MayCompleteWrite(%q) is %t", command, actual)
+		input := protocol.Message{Flags: protocol.Submit, Command: command}
+		if isRead := descriptor.IsReadOnly(input) && !descriptor.MayHideWrite(input, false); isRead != expected || !descriptor.MayHideWrite(input, true) {
+			t.Errorf("%q: a read before a write is %t, and after one %t", command, isRead, !descriptor.MayHideWrite(input, true))
 		}
 	}
 }

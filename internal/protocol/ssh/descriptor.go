@@ -13,10 +13,9 @@ var Descriptor = protocol.Descriptor{
 	HasDeltas:         true,
 	IsDeterministic:   determinism.IsDeterministic,
 	IsReadOnlyRequest: determinism.IsReadOnly,
-	// A line can end a compound command, or continue one that ends in a backslash.
-	MayCompleteWrite: func(input protocol.Message) bool { return input.Kind == shell.KindData },
-	IsIndependent:    determinism.IsIndependent,
-	ListPaths:        determinism.ListPaths,
-	GetJobDuration:   determinism.GetJobDuration,
-	BuildSubstitutes: shell.BuildSubstitutes,
+	MayHideWrite:      determinism.MayHideWrite,
+	IsIndependent:     determinism.IsIndependent,
+	ListPaths:         determinism.ListPaths,
+	GetJobDuration:    determinism.GetJobDuration,
+	BuildSubstitutes:  shell.BuildSubstitutes,
 }

@@ -14,7 +14,7 @@ var (
 	pureReaders = strings.Fields(`: [ arch base64 basename break cat clear continue cut dirname echo egrep exit factor false fgrep getent
 		grep groups head id logout md5sum nproc pwd seq sha1sum sha256sum tail test tr true type uname wc which whoami`)
 	// volatileReaders change nothing, and print clocks, gauges or process tables.
-	volatileReaders = strings.Fields("df du free jobs last ls lsblk lscpu lspci netstat pgrep pidof printenv ps ss stat tty uptime w wait who")
+	volatileReaders = strings.Fields("df du free last ls lsblk lscpu lspci netstat pgrep pidof printenv ps ss stat tty uptime w wait who")
 	// writers make the changes that their arguments and input determine.
 	writers = strings.Fields("cd chmod chown cp mkdir mktemp mv printf rm rmdir tee touch umask unset")
 	// shellWriters are the writers that change only their own shell.
@@ -26,7 +26,7 @@ var (
 	// restrictedCommands matches the harmless forms of other programs.
 	restrictedCommands = regexp.MustCompile(`^(hostname|env|date( \+\S+)?|crontab -l|awk '\{ ?print[ $0-9,]*\}'|(ba)?sh( -[is])?|scp( -[dprv])* -[ft]( --)? [\w./~-]+)$`)
 	// readingForms matches further forms, without their quotes, that change nothing and may print anything.
-	readingForms = regexp.MustCompile(`^(hostname -[dfiIs]|date( -[uR])?( \+[^-]*(-%[^-]*)*)?|command -[vV] .*|history|mount|ifconfig( -a)?|ip (a|addr|r|route)( show)?|` +
+	readingForms = regexp.MustCompile(`^(hostname -[dfiIs]|date( -[uR])?( \+[^-]*(-%[^-]*)*)?|command -[vV] .*|history|jobs( -[lnprs]+)?|mount|ifconfig( -a)?|ip (a|addr|r|route)( show)?|` +
 		`sort( -[bfhknrtu0-9,]+| [^-]\S*)*|uniq( -[cdiu]+)*( [\w./]+)?|sed( -[Eenr]+)* ([\d,$]*[dpq]|/[^/ ]*/[dp]|s/[^/]*/[^/]*/[gip\d]*)( [\w./][\w./-]*)*)$`)
 	awkCommand = regexp.MustCompile(`^[gm]?awk `)
 	// awkEffect matches what lets awk write a file or run other code.

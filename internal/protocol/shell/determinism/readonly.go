@@ -1,6 +1,7 @@
 package determinism
 
 import (
+	"bytes"
 	"regexp"
 	"slices"
 	"strings"
@@ -22,6 +23,16 @@ func IsReadOnly(input protocol.Message) bool {
 		return shell.IsSFTPReadOnly(input.Data)
 	}
 	return !input.Has(protocol.Submit) || input.Kind == shell.KindSubsystem || readOnlyLines.Get(input.Command, isReadOnlyLine)
+}
+
+// MayHideWrite implements protocol.Descriptor.MayHideWrite. A shell saves each line in its history, several
+// keys submit one, and the data of a program or a forward has any effect. Only typed text has none yet.
+func MayHideWrite(input protocol.Message, hasVisitWritten bool) bool {
+	if input.Kind != shell.KindData {
+		return input.Kind == shell.KindExec && hasVisitWritten
+	}
+	return !input.Has(protocol.Interactive) || input.Has(protocol.Submit) ||
+		bytes.ContainsFunc(input.Data, func(key rune) bool { return key < ' ' && key != '\b' })
 }
 
 var readOnlyLines, independentScripts, deterministicLines memo.Table[bool]
