@@ -13,4 +13,4 @@ The prompt of a user's `.bashrc` is now chosen by that file's own patterns, whic
 **Cost.** A session with another type, such as `ansi`, takes a slot at its login. Without a free one it stays on the emulator as before, and can still miss its later handoffs.
 
 **Tests.** `TestTypedSessionsAreHandedOffWithAnyTerminalType`, `TestImitatedTerminalTypesMatchReadlineOrEscalate`, `TestOtherTerminalTypesEscalateBeforeTheirPrompt`.
-The first also passed once with every twelfth name of the image. It uses Telnet; SSH shares the code but has no generated sessions yet.
+The first also passed once with every twelfth name of the image. It uses Telnet and SSH, the latter also with several widths and locales.

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bufio"
 	"errors"
 	"flag"
 	"fmt"
@@ -12,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/crypto/ssh"
 	"golang.org/x/sync/errgroup"
 
 	"decoysplice/internal/base/testenv"
@@ -24,10 +24,12 @@ var (
 		"terminal types of the generated sessions")
 )
 
-// typingClient is a Telnet client that sends each batch of keys once the previous one has had an echo.
+// typingClient is a client that sends each batch of keys once the previous one has had an echo.
 type typingClient struct {
-	socket net.Conn
-	reader *bufio.Reader
+	writer io.Writer
+	reader io.Reader
+	// enterKey depends on the protocol.
+	enterKey string
 	// history describes the inputs so far.
 	history []string
 }
@@ -36,7 +38,7 @@ var shellPrompt = regexp.MustCompile(`~(\x1b\[00m)?[#$] $`)
 
 func (c *typingClient) sendKeys(keys string, isComplete func(output string) bool) (string, error) {
 	c.history = append(c.history, fmt.Sprintf("%.12q(%d)", keys, len(keys)))
-	_, err := io.WriteString(c.socket, keys)
+	_, err := io.WriteString(c.writer, keys)
 	var output strings.Builder
 	for err == nil && (output.Len() == 0 || !isComplete(output.String())) {
 		var buffer [8192]byte
@@ -49,13 +51,13 @@ func (c *typingClient) sendKeys(keys string, isComplete func(output string) bool
 
 // pressEnter returns the output through the next prompt.
 func (c *typingClient) pressEnter(precedingKeys string) (string, error) {
-	return c.sendKeys(precedingKeys+"\r\n", func(output string) bool {
+	return c.sendKeys(precedingKeys+c.enterKey, func(output string) bool {
 		return strings.Contains(output, "\n") && shellPrompt.MatchString(strings.ReplaceAll(output, "\x00", ""))
 	})
 }
 
-// logIn offers terminalType. The type "network" stands for a refusal of that option.
-func (c *typingClient) logIn(terminalType, user, password string) error {
+// logInByTelnet offers terminalType. The type "network" stands for a refusal of that option.
+func (c *typingClient) logInByTelnet(terminalType, user, password string) error {
 	const requestType, will, wont, start, end = "\xff\xfa\x18\x01\xff\xf0", "\xff\xfb\x18", "\xff\xfc\x18", "\xff\xfa\x18\x00", "\xff\xf0"
 	const otherRefusals = "\xff\xfc\x20\xff\xfc\x23\xff\xfc\x27\xff\xfc\x24" // speed, display and environment
 	answer := wont
@@ -66,6 +68,29 @@ func (c *typingClient) logIn(terminalType, user, password string) error {
 		answer = start + strings.ToUpper(terminalType) + end
 	}
 	_, err := c.pressEnter(answer + user + "\r\n" + password)
+	return err
+}
+
+// logInBySSH replaces the socket with a terminal of a random width and locale.
+func (c *typingClient) logInBySSH(socket net.Conn, random *rand.Rand, terminalType, user, password string) error {
+	conn, channels, requests, err := ssh.NewClientConn(socket, "",
+		&ssh.ClientConfig{User: user, Auth: []ssh.AuthMethod{ssh.Password(password)}, HostKeyCallback: ssh.InsecureIgnoreHostKey()})
+	if err != nil {
+		return err
+	}
+	session, err := ssh.NewClient(conn, channels, requests).NewSession()
+	if err != nil {
+		return err
+	}
+	columnCount, locale := []int{0, 40, 80, 133, 237}[random.IntN(5)], []string{"C", "C.UTF-8"}[random.IntN(2)]
+	c.history, c.enterKey = append(c.history, fmt.Sprint(columnCount, " columns, ", locale)), "\r"
+	var writerErr, readerErr error
+	c.writer, writerErr = session.StdinPipe()
+	c.reader, readerErr = session.StdoutPipe()
+	if err := errors.Join(writerErr, readerErr, session.Setenv("LANG", locale), session.RequestPty(terminalType, 24, columnCount, nil), session.Shell()); err != nil {
+		return err
+	}
+	_, err = c.sendKeys("", shellPrompt.MatchString)
 	return err
 }
 
@@ -90,15 +115,19 @@ func (c *typingClient) typeLine(random *rand.Rand, hasEdits bool) error {
 	return err
 }
 
-func (g *target) runTypedSession(sourceIndex int, terminalType string, seed int) error {
+func (g *target) runTypedSession(protocolName string, sourceIndex int, terminalType string, seed int) error {
 	socket, err := g.dialFromSource(sourceIndex)
 	if err != nil {
 		return err
 	}
 	defer socket.Close()
-	client, random := &typingClient{socket: socket, reader: bufio.NewReader(socket)}, rand.New(rand.NewPCG(uint64(seed), uint64(sourceIndex)))
+	client, random := &typingClient{writer: socket, reader: socket, enterKey: "\r\n"}, rand.New(rand.NewPCG(uint64(seed), uint64(sourceIndex)))
 	user := []string{g.User, "admin"}[seed%2]
-	err = client.logIn(terminalType, user, g.Password)
+	if protocolName == "ssh" {
+		err = client.logInBySSH(socket, random, terminalType, user, g.Password)
+	} else {
+		err = client.logInByTelnet(terminalType, user, g.Password)
+	}
 	for index := 0; index < 3 && err == nil; index++ {
 		err = client.typeLine(random, seed%4 >= 2)
 	}
@@ -114,13 +143,22 @@ func (g *target) runTypedSession(sourceIndex int, terminalType string, seed int)
 
 func TestTypedSessionsAreHandedOffWithAnyTerminalType(t *testing.T) {
 	t.Parallel()
-	g := startCluster(t, lab.Options{CheapCounts: map[string]int{"telnet": 1}}).takeTarget(t, "telnet")
+	for _, protocolName := range []string{"ssh", "telnet"} {
+		t.Run(protocolName, func(t *testing.T) {
+			t.Parallel()
+			checkTypedSessions(t, protocolName)
+		})
+	}
+}
+
+func checkTypedSessions(t *testing.T, protocolName string) {
+	g := startCluster(t, lab.Options{CheapCounts: map[string]int{protocolName: 1}}).takeTarget(t, protocolName)
 	var sessions errgroup.Group
 	sessions.SetLimit(4)
 	for typeIndex, terminalType := range strings.Fields(*terminalTypeList) {
 		for seed := range *terminalSeedCount {
 			sessions.Go(func() error {
-				if err := g.runTypedSession(typeIndex**terminalSeedCount+seed, terminalType, seed); err != nil {
+				if err := g.runTypedSession(protocolName, typeIndex**terminalSeedCount+seed, terminalType, seed); err != nil {
 					t.Error(err)
 				}
 				return nil

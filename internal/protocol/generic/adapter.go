@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"time"
 
 	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/protocol"
@@ -105,6 +106,12 @@ func (a *adapter) Connect(_ context.Context, socket net.Conn, server protocol.Se
 	current, addresses := a.newReplyScanner(), newLinkAddresses(socket, server.Binding)
 	conn := wire.NewConn(socket, protocol.Output, bufferSize, wire.ParserFunc(func(reader *bufio.Reader) (protocol.Message, error) {
 		output, ended, err := readPiece(reader, current, 1, new([]byte))
+		for size := 0; !ended && size < len(output.Data) && len(output.Data) < pieceSize && a.framing.Reply.Type != FrameLengthPrefix && addresses.mayEndInAddress(output.Data); {
+			size = len(output.Data)
+			_ = socket.SetReadDeadline(time.Now().Add(addressTimeout)) // It fails only after a close, which the next read reports.
+			output, ended, err = readPiece(reader, current, size+1, new(output.Data))
+			_ = socket.SetReadDeadline(time.Time{})
+		}
 		if ended {
 			output.Flags |= protocol.End
 			current = a.newReplyScanner()

@@ -5,12 +5,19 @@ import (
 	"net/netip"
 	"regexp"
 	"strings"
+	"time"
 
 	"decoysplice/internal/protocol"
 )
 
 // numberList matches an IPv4 address, and the address and port of FTP's PASV (RFC 959, 4.1.2).
 var numberList = regexp.MustCompile(`\d+(\.\d+)+|\d+(,\d+)+`)
+
+// lastNumbers matches what a further read may extend to a numberList.
+var lastNumbers = regexp.MustCompile(`\d[\d.,]*$`)
+
+// addressTimeout is how long a reply waits for the rest of what may be an address.
+const addressTimeout = 250 * time.Millisecond
 
 // linkAddresses maps the two addresses of a decoy's link to those of the attacker's
 // connection, with dots and with commas.
@@ -31,6 +38,18 @@ func newLinkAddresses(socket net.Conn, binding protocol.Binding) linkAddresses {
 		addresses[strings.ReplaceAll(internal.IP.String(), ".", ",")] = strings.ReplaceAll(replacement, ".", ",")
 	}
 	return addresses
+}
+
+// mayEndInAddress reports whether replaceAddresses could change the end of data once more has arrived.
+func (a linkAddresses) mayEndInAddress(data []byte) bool {
+	const maxSize = len("255,255,255,255,255,255")
+	numbers := string(lastNumbers.Find(data[max(len(data)-maxSize-1, 0):]))
+	for address := range a {
+		if numbers != "" && len(numbers) <= maxSize && (strings.HasPrefix(address, numbers) || strings.HasPrefix(numbers, address)) {
+			return true
+		}
+	}
+	return false
 }
 
 // replaceAddresses is a function for Rewrite.

@@ -4,7 +4,9 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"strings"
 	"testing"
+	"testing/synctest"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/protocol"
@@ -33,4 +35,27 @@ func TestRepliesHaveNoAddressOfTheLink(t *testing.T) {
 			t.Errorf("the reply is %q (error %v), expected %q", message.Data, err, expected)
 		}
 	}
+}
+
+func TestAddressThatSpansReadsIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		agent, decoy := net.Pipe()
+		defer decoy.Close()
+		binding := protocol.Binding{Target: netip.MustParseAddrPort("203.0.113.9:21")}
+		conn, err := New(Framing{Greeting: true, Request: Frame{Type: FrameLine}, Reply: Frame{Type: FrameLine}}).Connect(t.Context(), linkConn{agent}, protocol.Server{Binding: binding})
+		testenv.RequireNoError(t, err)
+		defer conn.Close()
+		go func() {
+			for _, character := range "(10,1,0,2,195,80) 10.1.0.2 10.1.0.25\r\nwaiting 10" {
+				_, _ = io.WriteString(decoy, string(character)) // Read reports a failure.
+			}
+		}()
+		const expected = "(203,0,113,9,195,80) 203.0.113.9 10.1.0.25\r\nwaiting 10"
+		for text := ""; text != expected; {
+			message, err := conn.Read()
+			if text += string(message.Data); err != nil || !strings.HasPrefix(expected, text) {
+				t.Fatalf("the reply is %q (error %v), expected %q", text, err, expected)
+			}
+		}
+	})
 }
