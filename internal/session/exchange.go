@@ -51,6 +51,8 @@ type exchange struct {
 	// hasRiskyRest is set if a risky command's output may follow its vote. A giveaway in that
 	// starts another vote. isHeadJudged is set once the next output has been inspected for one.
 	hasRiskyRest, isHeadJudged bool
+	// lineDeadline is 0 unless output waits for the rest of its line.
+	lineDeadline time.Duration
 }
 
 // exchangeList has the open exchanges of a session, oldest first.
@@ -144,20 +146,26 @@ func (dl *deliverer) deliverNextOutput(c *channel) (isDelivered bool) {
 		x = &exchange{channel: c.number, unsolicited: true}
 		dl.exchanges = append(dl.exchanges, x)
 	}
-	output := c.actual.messages[0]
+	output, lineTime := c.actual.messages[0], time.Duration(0)
 	if dl.tier == protocol.Cheap {
-		dl.voting.judgeRest(x, output)
-		dl.inspectOutput(x, output)
+		var extended protocol.Message
+		if extended, lineTime = dl.completeLine(x, c); dl.now >= lineTime {
+			dl.voting.judgeRest(x, extended)
+		}
+		dl.inspectOutput(x, extended)
 	}
 	if !dl.keeper.admitOutput(x, output) {
 		return false
 	}
-	if releaseTime := dl.getReleaseTime(x, output); dl.now < releaseTime {
+	if releaseTime := max(dl.getReleaseTime(x, output), lineTime); dl.now < releaseTime {
 		dl.scheduleWakeup(releaseTime)
 		return false
 	}
 	c.actual.dropMessages(1)
 	x.elected, x.isHeadJudged = x.elected && !c.actual.isEmpty(), false
+	if c.actual.isEmpty() || lineTime == 0 {
+		x.lineDeadline = 0
+	}
 	dl.deliverOutput(x, output)
 	return true
 }

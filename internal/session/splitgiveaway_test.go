@@ -1,18 +1,39 @@
 package session
 
-import "testing"
+import (
+	"testing"
 
-func TestKnownIssueOfAGiveawayThatSpansTwoOutputs(t *testing.T) {
-	whole := newHarness(t, Options{})
-	whole.submitCommand("id")
-	whole.expectEffects("send 0 id")
-	whole.sendReply(0, "honeypot")
-	whole.expectEffects("open 1 full")
+	"decoysplice/internal/protocol"
+)
 
-	split := newHarness(t, Options{})
-	split.submitCommand("id")
-	split.expectEffects("send 0 id")
-	split.sendOutput(0, "honey", 0)
-	split.sendReply(0, "pot")
-	split.expectEffects("deliver honey", "deliver pot") // A fix gives the effects of whole.
+func TestGiveawayThatSpansOutputsEscalatesBeforeItsFirstByte(t *testing.T) {
+	h := newHarness(t, Options{})
+	h.isExternal = true
+	h.submitCommand("id")
+	h.expectEffects("send 0 id")
+	for _, piece := range []string{"ho", "ney"} {
+		h.sendOutput(0, piece, protocol.Stream)
+		h.expectEffects()
+		h.advanceClock(lineTimeout / 3)
+	}
+	h.sendOutput(0, "pot", protocol.Stream|protocol.End)
+	h.expectEffects("open 1 full")
+}
+
+func TestUnfinishedLineOfAThirdPartyWaitsOnlyForItsTimeout(t *testing.T) {
+	h := newHarness(t, Options{})
+	h.isExternal = true
+	h.submitCommand("id")
+	h.expectEffects("send 0 id")
+	h.sendOutput(0, "line\n", protocol.Stream)
+	h.expectEffects("deliver line\n")
+	for range 2 {
+		h.sendOutput(0, "Pass", protocol.Stream)
+		h.advanceClock(0)
+		h.advanceClock(lineTimeout - 1)
+		h.sendOutput(0, "word: ", protocol.Stream)
+		h.expectEffects()
+		h.advanceClock(1)
+		h.expectEffects("deliver Pass", "deliver word: ")
+	}
 }
