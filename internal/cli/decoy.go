@@ -8,9 +8,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"decoysplice/internal/base/isolation"
 	"decoysplice/internal/base/netio"
 	"decoysplice/internal/cli/processors"
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/decoy/full"
+	"decoysplice/internal/decoy/sandbox/cgroup"
 	"decoysplice/internal/node/decoyhost"
 	"decoysplice/internal/protocol"
 )
@@ -55,6 +58,9 @@ func runDecoyHost(command *cobra.Command, configPath, name string) error {
 	} else {
 		raiseSessionPriority()
 	}
+	if err := checkSlotCgroups(settings); err != nil {
+		return err
+	}
 	server, err := decoyhost.New(deployment, settings)
 	if err != nil {
 		return err
@@ -64,4 +70,14 @@ func runDecoyHost(command *cobra.Command, configPath, name string) error {
 		server.Serve(command.Context(), listener)
 	}
 	return errors.Join(err, server.Close())
+}
+
+func checkSlotCgroups(host config.DecoyHost) error {
+	hasSandboxes := slices.ContainsFunc(host.Decoys, func(hosted config.Decoy) bool {
+		return hosted.Tier == protocol.Full && full.NeedsSandboxes(hosted.Protocols, host.Real)
+	})
+	if !hasSandboxes || slices.Contains(cgroup.Prepare(), "memory") {
+		return nil
+	}
+	return isolation.CheckWeakness(errors.New("a slot can exhaust this host's memory, because no memory cgroup is delegated to this process (systemd: Delegate=yes)"))
 }

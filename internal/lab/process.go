@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/base/isolation"
 	"decoysplice/internal/dataplane/namespace"
 )
 
@@ -112,7 +113,7 @@ func (t *processTable) startProcess(name string, network *networkNamespace, prog
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	pidfd := -1
-	attributes := &syscall.ProcAttr{Dir: program.Directory, Env: os.Environ(), Files: []uintptr{input.Fd(), log.Fd(), log.Fd()}, Sys: &syscall.SysProcAttr{Setpgid: true, PidFD: &pidfd}}
+	attributes := &syscall.ProcAttr{Dir: program.Directory, Env: append(os.Environ(), isolation.AllowWeakSetting), Files: []uintptr{input.Fd(), log.Fd(), log.Fd()}, Sys: &syscall.SysProcAttr{Setpgid: true, PidFD: &pidfd}}
 	err = namespace.Run(network.file, func() (err error) {
 		child.pid, err = syscall.ForkExec(executable, program.Arguments, attributes)
 		return err

@@ -2,6 +2,7 @@ package session
 
 import (
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell/determinism"
 	"decoysplice/internal/session/transcript"
 )
 
@@ -50,7 +51,8 @@ func (l *leg) waitForSleep(entry transcript.Entry, keepsDelays bool) (isReached 
 		return true
 	}
 	p := l.replay.ensureProgress(entry.Message.Channel)
-	if !p.isRunning || entry.Time-p.inputTime > longMargin && !keepsDelays {
+	// No state check shows a shell's variables. Waiting for every sleep of a loop would prevent the handoff.
+	if !p.isRunning || entry.Time-p.inputTime > longMargin && !keepsDelays && !determinism.MayChangeShellOnce(p.command) {
 		return true
 	}
 	if p.maySleep || entry.Time-p.inputTime > shortMargin/2 { // A short sleep has no mark.

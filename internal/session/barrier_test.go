@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -39,6 +40,32 @@ func TestSlowSlotDelaysTheInputThatFollowsASilentWrite(t *testing.T) {
 	h.expectEffects("send 1 ")
 	answerBarrier()
 	h.expectEffects("send 1 write new")
+}
+
+func TestInterruptWaitsForALateAssignment(t *testing.T) {
+	for command, isAwaited := range map[string]bool{
+		"sleep 5; x=1; sleep 600": true, "sleep 5; unset x; sleep 600": true, "sleep 5; sleep 600": false, "while :; do sleep 5; done": false,
+	} {
+		h := newHarness(t, Options{})
+		h.sendOnChannel(1, command, protocol.Interactive|protocol.Submit)
+		for range 2 {
+			h.printOnChannel(0, 1, "", protocol.Approximate)
+			h.advanceClock(5 * time.Second)
+		}
+		h.machine.dispatcher.dispatchInput(&headInput{message: protocol.Message{Channel: 1, Kind: shell.KindData, Flags: protocol.Interactive, Data: []byte("\x03")}})
+		h.beginLateHandoff()
+		h.advanceClock(time.Second)
+		h.advanceClock(time.Second)
+		if isInterrupted := slices.Contains(h.effects, "send 1 \x03"); isInterrupted == isAwaited {
+			t.Errorf("2 s after %q, the effects are %q", command, h.effects)
+		}
+		for range 10 {
+			h.advanceClock(time.Second)
+		}
+		if !slices.Contains(h.effects, "commit decoy1 handoff") {
+			t.Errorf("12 s after %q, the effects are %q", command, h.effects)
+		}
+	}
 }
 
 func TestInterruptWaitsForTheLastSleepOfASlowSlot(t *testing.T) {

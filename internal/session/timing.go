@@ -29,6 +29,8 @@ type channelProgress struct {
 	commandLag, inputLag time.Duration
 	inputTime            time.Duration
 	text, write          milestone
+	// command is the text of the input that has set isRunning.
+	command string
 	// isRunning is set from a command until its end.
 	isRunning, maySleep bool
 	// isForward is set for a forwarded connection.
@@ -105,7 +107,9 @@ func (l *leg) trackInput(entry transcript.Entry, primaryTier protocol.Tier, keep
 	}
 	p.isTyping = isKeystroke(input) && (p.isTyping || p.openCount == 0) || p.isTyping && !isTimed(input)
 	p.isForward = p.isForward || l.startsForward(input)
-	p.isRunning = p.isRunning || input.Has(protocol.Submit)
+	if !p.isRunning && input.Has(protocol.Submit) {
+		p.isRunning, p.command = true, input.Command
+	}
 	p.openCount = countOpenExchanges(p.openCount, protocol.Input, input)
 	l.replay.dropIdleChannels()
 }

@@ -17,9 +17,9 @@ blocked, at the first sleep of a command and after each margin. The first versio
 call, in 9 of 60 runs. A slot with a real sshd answers barriers too.
 
 **Fix for your own machines.** They answer no barrier. Before an input that overlaps or interrupts a command with an expected write, the agent now repeats the
-[state check](../state-check.md) until the files match, for up to 5 s. Each check costs a login. It compares a mode that the visit has set, but no other, which depends on the machine's umask. After one timeout it waits no more, since the machine may be ahead of the emulator instead.
+[state check](../state-check.md) until the files match, for up to 5 s. Each check costs a login. It compares a mode that the visit has set, but no other, which depends on the machine's umask. A timeout, or a check that fails, ends the replay. It first went on, since the machine may be ahead of the emulator instead, and so took a timeout for evidence. Such a machine now costs the handoff.
 
-**Open.** A machine that is slower than that, or a write that the check cannot see, such as a `touch` or one that restores the same content, can still be reordered. This needs a session that found no slot, or a program
+**Open.** A write that the check cannot see, such as a `touch` or one that restores the same content, can still be reordered. This needs a session that found no slot, or a program
 that blocks on stdin. The check before the promotion then costs only the handoff, unless the late write follows it too. SSH reports nothing between a silent command's
 start and its end, and no finite margin suffices. Waiting for that end would never hand off `echo > f; sleep 600`. Not tried: polling `/proc` through a
 second channel, which would put programs that the attacker never ran into that machine's process list, PIDs and logs.
@@ -28,7 +28,7 @@ second channel, which would put programs that the attacker never ran into that m
 **Test.** `TestReplayKeepsTheOrderAndTheRefusalsOfWrites`, `TestSchedules`,
 `TestReplayGivesASilentWriteItsTime`, `TestPromotionWaitsForASilentWrite`, `TestReplayedInputFollowsTheTextBeforeIt`,
 `TestSlowSlotDelaysTheInputThatFollowsASilentWrite`, `TestBarrierFollowsTheSilentWriteOfABusyProgram`,
-`TestRealOpenSSHAnswersBarriers`, `TestInputWaitsForTheSilentWriteOfASlowExternalMachine`, `TestRenderedCheckNoticesAMissingChmod`.
+`TestRealOpenSSHAnswersBarriers`, `TestInputWaitsForTheSilentWriteOfASlowExternalMachine`, `TestInputDoesNotOvertakeAWriteThatAnExternalMachineHasNotShown`, `TestRenderedCheckNoticesAMissingChmod`.
 
 **Second reader** (a model, by reading). Proposed the repeated check, and agreed that a write stays which changes nothing that the check can see.
 

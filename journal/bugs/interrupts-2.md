@@ -14,3 +14,9 @@ State: fixed
 Writes are [stored as deltas](../visit-store.md), and a slot with other files or another directory is not promoted. A replay now waits for each sleep of the first 2 s, and for all after a divergence.
 
 Tests: `TestInterruptedCommandsKeepExactlyTheirWrites`.
+
+## Variables
+
+No state check shows a shell's variables, so `sleep 5; x=1; sleep 600` lost its assignment. A replay now waits for every sleep of a command that may change its shell (`TestInterruptWaitsForALateAssignment`). That handoff takes as long as those sleeps did.
+
+A loop is still cut short after 2 s, because of the failed attempt above. Its variables can then have earlier values.

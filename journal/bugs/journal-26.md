@@ -2,7 +2,7 @@
 
 State: fixed
 
-Fixed where the host delegates a cgroup. Elsewhere only the scan applies.
+Fixed where the host delegates a cgroup. Elsewhere only the scan applies, so the host refuses to start unless [that is allowed](journal-24.md) (`TestFullHostWithoutACgroupRefusesToStart`).
 
 - **Found by:** the project's own records. An independent tester (a model) reproduced it, as journal-26.
 - **How it showed:** four processes held 1,280 MiB in socket pairs.

@@ -34,9 +34,14 @@ func (s *sandboxSlot) ReadAccount(ctx context.Context, binding protocol.Binding,
 	return service.readAccount(ctx, binding, query)
 }
 
+// isBrokenByVisit follows the failure of a program in ctx. A timeout shows nothing about the visit's files or accounts.
+func (s *slotService) isBrokenByVisit(ctx context.Context) bool {
+	return ctx.Err() == nil && s.Probe(ctx) == nil
+}
+
 // readAccount runs programs that the attacker controls, who so controls the logins of this one visit.
-func (s *slotService) readAccount(openContext context.Context, binding protocol.Binding, query protocol.AccountQuery) (protocol.StoredAccount, error) {
-	ctx, cancel := context.WithTimeout(openContext, accountTimeout)
+func (s *slotService) readAccount(ctx context.Context, binding protocol.Binding, query protocol.AccountQuery) (protocol.StoredAccount, error) {
+	ctx, cancel := context.WithTimeout(ctx, accountTimeout)
 	defer cancel()
 	server := s.daemon
 	if server == nil {
@@ -52,7 +57,7 @@ func (s *slotService) readAccount(openContext context.Context, binding protocol.
 		verdict, err := s.logins.verdicts.getVerdict(ctx, newVerdictKey(binding, query), func() (protocol.LoginVerdict, error) {
 			return s.checkLogin(ctx, binding, query)
 		})
-		if err != nil && openContext.Err() == nil && s.Probe(openContext) == nil {
+		if err != nil && s.isBrokenByVisit(ctx) {
 			slog.Debug("the credential alone decides a login, because sshd cannot run", "error", err)
 			err = nil
 		}
@@ -61,7 +66,7 @@ func (s *slotService) readAccount(openContext context.Context, binding protocol.
 	output, err := s.runLoginScript(ctx, server, server.accountScript, "LOGIN_USER="+query.User, "INITIAL_HASH="+layout.DerivePasswordHash(s.binding, query.User),
 		"SOURCE="+binding.Source.Addr().Unmap().String(), "PASSWORD_HEX="+hex.EncodeToString(query.Password), fmt.Sprint("NEEDS_KEYS=", query.NeedsKeys),
 		fmt.Sprint("HAS_EXISTED=", query.User == server.defaultLogin || s.hasLoggedIn(query.User)))
-	if err != nil && openContext.Err() == nil && s.Probe(openContext) == nil {
+	if err != nil && s.isBrokenByVisit(ctx) {
 		return protocol.StoredAccount{ScriptError: err.Error()}, nil
 	}
 	// With a single user id, sshd cannot separate its privileges.

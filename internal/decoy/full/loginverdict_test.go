@@ -60,6 +60,18 @@ func TestRootOnlyEndOfSSHDIsNoVerdict(t *testing.T) {
 	}
 }
 
+func TestRootOnlyTimeoutOfALoginCheckAdmitsNobody(t *testing.T) {
+	requireHostRoot(t)
+	t.Parallel()
+	binding := newBinding("ssh", "root")
+	slot := acquireSlot(t, startMachine(t, Options{}), binding).(*sandboxSlot)
+	openShell(t, slot, binding).expectOutput(`sed -i '1i account required pam_exec.so /bin/sleep 600\naccount requisite pam_deny.so' /etc/pam.d/sshd`, "")
+	account, err := slot.ReadAccount(t.Context(), binding, protocol.AccountQuery{User: "root", Login: &protocol.LoginQuery{Method: protocol.LoginByPassword}})
+	if err == nil {
+		t.Errorf("the result is %+v, expected an error", account)
+	}
+}
+
 func TestWaitingLoginsShareOnlyALaterCheck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var queue verdictQueue

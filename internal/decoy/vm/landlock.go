@@ -3,12 +3,13 @@ package vm
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/base/isolation"
 )
 
 const (
@@ -40,8 +41,7 @@ func restrictThread(programPath string, readableFiles []*os.File) (err error) {
 	attributes := unix.LandlockRulesetAttr{Handled_access_fs: allRights}
 	ruleset, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, uintptr(unsafe.Pointer(&attributes)), unsafe.Sizeof(attributes), 0)
 	if errno != 0 {
-		slog.Warn("QEMU's file access is not restricted, because Landlock is unavailable", "cause", errno)
-		return nil
+		return isolation.CheckWeakness(fmt.Errorf("QEMU's file access is not restricted, because Landlock is unavailable (%w)", errno))
 	}
 	defer unix.Close(int(ruleset))
 	for path, rights := range listSystemRights(programPath) {

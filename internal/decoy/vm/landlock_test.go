@@ -1,11 +1,16 @@
 package vm
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/base/testenv"
 )
@@ -26,4 +31,25 @@ func TestQEMUReadsOnlyTheFilesThatItIsPassed(t *testing.T) {
 	}
 	_, err = os.ReadFile(keyPath)
 	testenv.RequireNoError(t, err)
+}
+
+func TestQEMUStartsWithoutLandlockOnlyIfThatIsAllowed(t *testing.T) {
+	runtime.LockOSThread() // The thread ends with the test, and so does its filter.
+	filter := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: unix.SYS_LANDLOCK_CREATE_RULESET, Jf: 1},
+		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS)},
+		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},
+	}
+	testenv.RequireNoError(t, unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
+	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
+	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, 0, uintptr(unsafe.Pointer(&program))); errno != 0 {
+		t.Fatal(errno)
+	}
+	for value, expected := range map[string]error{"": unix.ENOSYS, "1": nil} {
+		t.Setenv("DECOYSPLICE_ALLOW_WEAK_ISOLATION", value)
+		if err := restrictThread("/bin/true", nil); !errors.Is(err, expected) {
+			t.Errorf("with the setting %q, the error is %v, expected %v", value, err, expected)
+		}
+	}
 }

@@ -42,8 +42,6 @@ type externalState struct {
 	timing    replayTiming
 	// checkFiles is describeDifference.
 	checkFiles func() (difference string, err error)
-	// hasMissedWrite is set after a writeTimeout. The machine may be ahead of the emulator instead.
-	hasMissedWrite bool
 }
 
 type renderedDelta struct {
@@ -83,7 +81,9 @@ func (s *externalState) handleInput(input protocol.Message) error {
 	}
 	if input.Kind != protocol.KindStateCheck {
 		if s.timing.observeInput(input) {
-			s.waitForWrites()
+			if err := s.waitForWrites(); err != nil {
+				return err
+			}
 		}
 		return s.Conn.Write(input)
 	}
@@ -94,11 +94,15 @@ func (s *externalState) handleInput(input protocol.Message) error {
 	return err
 }
 
-// waitForWrites stands in for the barrier that an external machine lacks. The state check decides after an error or a timeout.
-func (s *externalState) waitForWrites() {
-	for deadline := time.Now().Add(writeTimeout); !s.hasMissedWrite; s.hasMissedWrite = time.Now().After(deadline) {
-		if difference, err := s.checkFiles(); difference == "" || err != nil || !sleep.For(s.GetContext(), writePollInterval) {
-			return
+// waitForWrites stands in for the barrier that an external machine lacks. After an error, the order of the writes is unknown.
+func (s *externalState) waitForWrites() error {
+	for deadline := time.Now().Add(writeTimeout); ; {
+		difference, err := s.checkFiles()
+		switch {
+		case difference == "" || err != nil:
+			return err
+		case time.Now().After(deadline) || !sleep.For(s.GetContext(), writePollInterval):
+			return fmt.Errorf("a running command has not made its writes within %s: %s", writeTimeout, difference)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"io"
 	"net/netip"
 	"slices"
 	"strings"
@@ -126,7 +127,6 @@ func TestInputWaitsForTheSilentWriteOfASlowExternalMachine(t *testing.T) {
 		"a signal":         {[]protocol.Message{newCommand(1), write, {Channel: 1, Kind: shell.KindSignal}}, time.Second, time.Second},
 		"no write":         {[]protocol.Message{newCommand(1), newCommand(2)}, time.Second, 0},
 		"the same channel": {[]protocol.Message{newCommand(1), write, newCommand(1)}, time.Second, 0},
-		"another state":    {[]protocol.Message{newCommand(1), write, newCommand(2), write, newCommand(3)}, time.Hour, writeTimeout + writePollInterval},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			machine, startTime := &timedConn{}, time.Now()
@@ -137,6 +137,21 @@ func TestInputWaitsForTheSilentWriteOfASlowExternalMachine(t *testing.T) {
 			testenv.RequireNoError(t, conn.Write(test.inputs...))
 			if delay := machine.times[len(machine.times)-1].Sub(startTime); delay != test.expected {
 				t.Errorf("%s: the last input was delayed by %v, expected %v", name, delay, test.expected)
+			}
+		})
+	}
+}
+
+func TestInputDoesNotOvertakeAWriteThatAnExternalMachineHasNotShown(t *testing.T) {
+	for _, checkErr := range []error{nil, io.ErrUnexpectedEOF} {
+		synctest.Test(t, func(t *testing.T) {
+			machine := &timedConn{}
+			conn := new(externalBackend).addState(machine, link.OpenRequest{Binding: protocol.Binding{Protocol: "ssh"}}).(*externalState)
+			conn.checkFiles = func() (string, error) { return "/f is missing", checkErr }
+			err := conn.Write(protocol.Message{Channel: 1, Kind: shell.KindExec, Flags: protocol.Submit},
+				protocol.NewExpectedDelta(protocol.Rendering{Check: []byte("expect_file /f")}.Prepend(nil)), protocol.Message{Channel: 2, Kind: shell.KindExec, Flags: protocol.Submit})
+			if err == nil || len(machine.times) != 1 {
+				t.Errorf("after the check's error %v, the machine has %d inputs and the error is %v", checkErr, len(machine.times), err)
 			}
 		})
 	}

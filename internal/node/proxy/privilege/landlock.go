@@ -2,11 +2,12 @@ package privilege
 
 import (
 	"fmt"
-	"log/slog"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/base/isolation"
 )
 
 // These rights exist in every version of Landlock.
@@ -23,8 +24,7 @@ func restrictFiles(writableDirectories []string) error {
 	attributes := unix.LandlockRulesetAttr{Handled_access_fs: writeRights | deniedRights}
 	ruleset, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, uintptr(unsafe.Pointer(&attributes)), unsafe.Sizeof(attributes), 0)
 	if errno != 0 {
-		slog.Warn("file access is not restricted, because Landlock is unavailable", "cause", errno)
-		return nil
+		return isolation.CheckWeakness(fmt.Errorf("file access is not restricted, because Landlock is unavailable (%w)", errno))
 	}
 	defer unix.Close(int(ruleset))
 	for _, directory := range writableDirectories {

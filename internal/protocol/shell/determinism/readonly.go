@@ -62,3 +62,18 @@ func isReadOnlyLine(line string) bool {
 		return isReadOnlyScript(context[0] + line + context[1])
 	})
 }
+
+var loopKeyword = regexp.MustCompile(`\bdone\b`)
+
+// MayChangeShellOnce reports whether line may change a variable or another part of its shell, and ends no loop.
+func MayChangeShellOnce(line string) bool {
+	if loopKeyword.MatchString(line) {
+		return false
+	}
+	file := parseLine(line)
+	if file == nil {
+		return true
+	}
+	effects := inspectSyntax(line, file)
+	return effects.isUnknown || effects.isWriter
+}
