@@ -69,3 +69,23 @@ func TestStoppingProxyLeavesTheSessionsThatItCannotTransferToATakeover(t *testin
 	requireReplies(t, clients)
 	c.checkHistories(clients...)
 }
+
+// With two agents, a write needs a witness, and a session with a write in flight cannot move.
+func TestStoppingProxyKeepsItsWitnessesUntilItsSessionsHaveMoved(t *testing.T) {
+	t.Parallel()
+	failpoints := labtest.BuildWithFailpoints(t)
+	c := startCluster(t, "ssh", lab.Options{Binary: failpoints.Binary, AgentCount: 2, ReturnTTL: time.Hour})
+	c.RunCLI(t, "drain", "proxy-2", "--wait")
+	_, shell := c.connectShell()
+	_, err := runCommand(shell, "echo written > /tmp/f")
+	testenv.RequireNoError(t, err)
+	c.RunCLI(t, "drain", "proxy-2", "--undo")
+	failpoints.Set("before-stop")
+	defer failpoints.Clear("before-stop")
+	owner := c.nodes[slices.IndexFunc(c.nodes, func(node lab.Node) bool { return node.Name == "proxy-1" })]
+	testenv.RequireNoError(t, syscall.Kill(owner.PID, syscall.SIGTERM))
+	c.waitForLogLine(owner.Name, "reached the failpoint before-stop")
+	if c.countLogLines(owner.Name, `:7400 cause="terminated signal received`) > 0 {
+		t.Error("the signal has ended a link to a witness")
+	}
+}

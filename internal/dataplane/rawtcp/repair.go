@@ -110,6 +110,11 @@ func (state *State) RestoreSocket(route Route, keepAlive net.KeepAliveConfig, se
 	}
 	// In repair mode, connect sends nothing and succeeds at once.
 	conn, err := dialer.DialContext(context.Background(), "tcp", state.Tuple.Destination.String())
+	if errors.Is(err, unix.EADDRNOTAVAIL) {
+		if err = route.DestroyClosedSocket(state.Tuple); err == nil {
+			conn, err = dialer.DialContext(context.Background(), "tcp", state.Tuple.Destination.String())
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

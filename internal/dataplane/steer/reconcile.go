@@ -126,6 +126,7 @@ func (s *flowSwitch) repairFlows(ctx context.Context, flows []Flow, previousCoun
 			slog.Debug("a stale flow stays until the next round", "error", err)
 		}
 	}
+	s.freeTuples(ctx, challenged)
 	s.sendChallenges(challenged)
 	return roundCounts
 }

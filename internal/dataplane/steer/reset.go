@@ -33,6 +33,8 @@ var (
 	RecordLoss = rpc.Method[Loss, struct{}]{Path: "/v1/record-loss", Roles: []pki.Role{pki.RoleSwitch}}
 	// TakeOver returns once the called proxy has claimed the lost one's flows for which it is the standby.
 	TakeOver = rpc.Method[Loss, struct{}]{Path: "/v1/take-over", Roles: []pki.Role{pki.RoleSwitch}}
+	// FreeTuples makes a proxy destroy the closed sockets of earlier connections, which would answer a lost flow with no reset.
+	FreeTuples = rpc.Method[[]Flow, struct{}]{Path: "/v1/free-tuples", Roles: []pki.Role{pki.RoleSwitch}}
 	// AbortFlows tells a proxy that has returned which flows it has lost.
 	AbortFlows = rpc.Method[Loss, struct{}]{Path: "/v1/abort-flows", Roles: []pki.Role{pki.RoleSwitch}}
 )
@@ -181,10 +183,27 @@ func (s *flowSwitch) challengeFlows(ctx context.Context, lost flowtable.Proxy, f
 		}
 		isChallenged := NewFlowSet(flows)
 		flows = slices.DeleteFunc(listFlowsOf(lost), func(flow Flow) bool { return !isChallenged[flow] })
+		s.freeTuples(ctx, flows)
 	}
 	if len(flows) > 0 {
 		slog.Warn("some flows of a lost proxy are still open", "proxy", lost.Name, "count", len(flows))
 	}
+}
+
+// freeTuples calls each proxy that may get flows: by its bucket, or as their owner after a restart.
+// It leaves a failure to the next challenge.
+func (s *flowSwitch) freeTuples(ctx context.Context, flows []Flow) {
+	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+	defer cancel()
+	installed := s.installed.Load()
+	flowsByCell := installed.groupFlowsByCell(flows, *s.foreignCells.Load())
+	var calls sync.WaitGroup
+	for _, proxy := range installed.table.Proxies {
+		if requested := flowsByCell[proxy.Cell]; len(requested) > 0 && installed.health[proxy.Name].IsAnswering() {
+			calls.Go(func() { _ = callProxy(ctx, s.client, FreeTuples, proxy, requested) })
+		}
+	}
+	calls.Wait()
 }
 
 // sendChallenges makes clients that only read send a segment, which a live proxy

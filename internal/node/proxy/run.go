@@ -92,11 +92,14 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 		HandleArchiveJob: func(job link.ArchiveJob) { s.archiver.StartJob(job) },
 	})
 	defer s.decoys.Close()
-	s.startVisits(ctx, credentials)
+	// A session that writes during the stop needs its visit's owners before it can move.
+	visitsContext, stopVisits := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopVisits()
+	s.startVisits(visitsContext, credentials)
 	s.visits.GetMachine = s.getNodeMachine
 	s.registerMetrics(nodeMonitor)
 	nodeMonitor.AddGauge("visit_former_owners", "Earlier sets of owners that logins still need.", func() float64 { return float64(s.visits.CountFormerOwners()) })
-	s.archiver = slotarchive.NewArchiver(ctx, s.visits, s.decoys, s.metrics.archives.Increment)
+	s.archiver = slotarchive.NewArchiver(visitsContext, s.visits, s.decoys, s.metrics.archives.Increment)
 
 	group, ctx := errgroup.WithContext(ctx)
 	mux := s.newOperatorMux()

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,6 +103,7 @@ func (s *server) handleSwitchCalls(mux *http.ServeMux) {
 		go s.dismissProxy(loss.Proxy, loss.Time)
 		return struct{}{}, s.recordLoss(ctx, loss)
 	})
+	steer.FreeTuples.Handle(mux, freeTuples)
 	steer.AbortFlows.Handle(mux, s.abortFlows)
 	steer.LocateFlows.Handle(mux, s.locateFlows)
 	steer.FindSockets.Handle(mux, s.findSockets)
@@ -144,6 +146,13 @@ func (s *server) abortFlows(_ context.Context, caller string, loss steer.Loss) (
 		slog.Warn("cannot free the sockets of sessions that have moved", "error", err)
 	}
 	return struct{}{}, nil
+}
+
+func freeTuples(_ context.Context, _ string, flows []steer.Flow) (_ struct{}, err error) {
+	for _, flow := range flows {
+		err = cmp.Or(steer.ReplyRoute.DestroyClosedSocket(flow.GetTuple()), err)
+	}
+	return struct{}{}, err
 }
 
 func (s *server) locateFlows(_ context.Context, _ string, flows []steer.Flow) (claims []steer.Claim, _ error) {
