@@ -89,20 +89,28 @@ func (r *relay) switchOutput(transport *stream, request detachRequest, detachmen
 // admittedConn holds an output until the client has admitted it, since the client does not see it.
 type admittedConn struct {
 	protocol.Conn
-	detachment   *Detachment
-	hasAdmission bool
+	detachment        *Detachment
+	hasFinalAdmission bool
 }
 
 func (c *admittedConn) Write(outputs ...protocol.Message) error {
 	for _, output := range outputs {
-		followsSnapshot := output.Has(protocol.FollowsSnapshot)
-		if (followsSnapshot || !c.hasAdmission) && !c.detachment.requestAdmission(followsSnapshot) {
-			return ErrDetached
-		}
-		c.hasAdmission, output.Flags = true, output.Flags&^protocol.FollowsSnapshot
-		if err := c.Conn.Write(output); err != nil {
+		if err := c.writeOutput(output); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (c *admittedConn) writeOutput(output protocol.Message) error {
+	if IsChangeMessage(output) {
+		return c.detachment.sendChange(output)
+	}
+	if !c.hasFinalAdmission {
+		var isAdmitted bool
+		if c.hasFinalAdmission, isAdmitted = c.detachment.requestAdmission(); !isAdmitted {
+			return ErrDetached
+		}
+	}
+	return c.Conn.Write(output)
 }

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol"
 )
 
 // A detachable leg has an idle TCP connection of its own, the transport. After
@@ -19,7 +21,8 @@ import (
 //	                          <-    reply (transport; the last frame if it accepts)
 //	start (control)           ->    serves the protocol on the TCP connection
 //	                          <-    events (control)
-//	admission (control)       <->   before the first output, and before one that follows a snapshot
+//	                          <-    changes (control)
+//	admission (control)       <->   before the first output, or before each
 //	end (control)             <->
 //
 // The server sends no raw byte before start, so none can enter the client's
@@ -53,8 +56,11 @@ type detachmentSignal struct {
 	End   bool   `json:"end,omitempty"`
 	Event []byte `json:"event,omitempty"`
 	// Admission is the server's request, and the client's consent.
-	Admission       bool `json:"admission,omitempty"`
-	FollowsSnapshot bool `json:"follows_snapshot,omitempty"`
+	Admission bool `json:"admission,omitempty"`
+	// IsFinal extends that consent to all later outputs.
+	IsFinal bool `json:"final,omitempty"`
+	// Change precedes the request for the output that follows it.
+	Change *ChangeMessage `json:"change,omitempty"`
 }
 
 // Detachment is one side's handle for the signals of a detached leg.
@@ -65,7 +71,9 @@ type Detachment struct {
 	started, ended         context.Context
 	markStarted, markEnded context.CancelFunc
 	handleEvent            func([]byte)
-	// admissions has the FollowsSnapshot of the peer's unprocessed signal with Admission.
+	// handleChange is nil unless each output needs an admission.
+	handleChange atomic.Pointer[func(ChangeMessage)]
+	// admissions has the IsFinal of the peer's unprocessed signal with Admission.
 	admissions chan bool
 }
 
@@ -89,9 +97,13 @@ func (c *Control) handleDetachmentSignal(frame Frame) error {
 		d.markStarted()
 	case signal.End:
 		d.markEnded()
+	case signal.Change != nil:
+		if handleChange := d.handleChange.Load(); handleChange != nil {
+			(*handleChange)(*signal.Change)
+		}
 	case signal.Admission:
 		select {
-		case d.admissions <- signal.FollowsSnapshot:
+		case d.admissions <- signal.IsFinal:
 		default: // A server has one request at a time.
 		}
 	default:
@@ -100,35 +112,45 @@ func (c *Control) handleDetachmentSignal(frame Frame) error {
 	return nil
 }
 
-// Start lets the server use the connection. Its first output, and each with protocol.FollowsSnapshot, waits
-// for a call of admitOutput, which may block. After false, the server sends nothing more.
-func (d *Detachment) Start(admitOutput func(followsSnapshot bool) bool) {
+// Start lets the server use the connection. Its first output waits for a call of admitOutput, which may block. After
+// false, the server sends nothing more. Unless handleChange is nil, each output does, after the ChangeMessages that
+// precede it. handleChange must not block.
+func (d *Detachment) Start(admitOutput func() bool, handleChange func(ChangeMessage)) {
+	if handleChange != nil {
+		d.handleChange.Store(&handleChange)
+	}
 	d.control.Send(frameDetachmentSignal, detachmentSignal{ID: d.id, Start: true})
 	go func() {
 		for {
-			followsSnapshot, isReceived := d.receiveAdmission()
-			if !isReceived || !admitOutput(followsSnapshot) {
+			if _, isReceived := d.receiveAdmission(); !isReceived || !admitOutput() {
 				return
 			}
-			d.control.Send(frameDetachmentSignal, detachmentSignal{ID: d.id, Admission: true})
+			d.control.Send(frameDetachmentSignal, detachmentSignal{ID: d.id, Admission: true, IsFinal: handleChange == nil})
 		}
 	}()
 }
 
-func (d *Detachment) receiveAdmission() (followsSnapshot, isReceived bool) {
+// receiveAdmission reports false if the detachment ends first.
+func (d *Detachment) receiveAdmission() (isFinal, isReceived bool) {
 	select {
-	case followsSnapshot = <-d.admissions:
-		return followsSnapshot, true
+	case isFinal = <-d.admissions:
+		return isFinal, true
 	case <-d.ended.Done():
 		return false, false
 	}
 }
 
-// requestAdmission reports false if the detachment ends first.
-func (d *Detachment) requestAdmission(followsSnapshot bool) (isAdmitted bool) {
-	d.control.Send(frameDetachmentSignal, detachmentSignal{ID: d.id, Admission: true, FollowsSnapshot: followsSnapshot})
-	_, isAdmitted = d.receiveAdmission()
-	return isAdmitted
+func (d *Detachment) requestAdmission() (isFinal, isAdmitted bool) {
+	d.control.Send(frameDetachmentSignal, detachmentSignal{ID: d.id, Admission: true})
+	return d.receiveAdmission()
+}
+
+func (d *Detachment) sendChange(output protocol.Message) error {
+	change, err := DecodeChangeMessage(output)
+	if err == nil {
+		d.control.Send(frameDetachmentSignal, detachmentSignal{ID: d.id, Change: &change})
+	}
+	return err
 }
 
 func (d *Detachment) sendEvent(encoded []byte) {

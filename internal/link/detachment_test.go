@@ -46,7 +46,7 @@ func TestDetachedLegCarriesRawBytesUntilItsEnd(t *testing.T) {
 	detachment, err := leg.Detach(1, DetachSetup{Hostname: "mail"}, func(encoded []byte) { events <- string(encoded) })
 	testenv.RequireNoError(t, err)
 	requireErrorText(t, <-readResult, ErrDetached.Error())
-	detachment.Start(func(bool) bool { return true })
+	detachment.Start(func() bool { return true }, nil)
 
 	_, err = io.WriteString(leg.GetTransport(), "raw")
 	testenv.RequireNoError(t, err)

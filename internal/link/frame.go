@@ -191,6 +191,7 @@ type leaseFlags uint8
 const (
 	leaseClaimed leaseFlags = 1 << iota
 	leaseRetained
+	leaseRecorded
 )
 
 func (f laneFrame) getLeaseFlags() leaseFlags {

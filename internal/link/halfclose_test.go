@@ -75,7 +75,7 @@ func TestDetachedLegDeliversItsReplyAfterAHalfClose(t *testing.T) {
 		detachment, err := leg.Detach(0, DetachSetup{}, func([]byte) {})
 		testenv.RequireNoError(t, err)
 		defer detachment.Close()
-		detachment.Start(func(bool) bool { return true })
+		detachment.Start(func() bool { return true }, nil)
 		socket := leg.GetTransport().(*net.TCPConn)
 		_, err = io.WriteString(socket, "?")
 		testenv.RequireNoError(t, err)

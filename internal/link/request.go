@@ -38,6 +38,11 @@ type OpenRequest struct {
 	Slot visit.Slot `json:"slot,omitzero"`
 	// MinGeneration makes a host report that slot as gone if it has a lower RetainedSlot.Generation.
 	MinGeneration uint64 `json:"min_generation,omitempty"`
+	// RecordsChanges asks a bundled full machine for ChangeMessages. The visit has those up to ChangeSequence.
+	RecordsChanges bool   `json:"records_changes,omitempty"`
+	ChangeSequence uint64 `json:"change_sequence,omitempty"`
+	// IsUrgent lets a snapshot delay busy sessions.
+	IsUrgent bool `json:"urgent,omitempty"`
 	// Transfer asks for that slot's snapshot, or for a new slot from one.
 	Transfer Transfer `json:"transfer,omitempty"`
 	// Ticket is that of the ArchiveJob on which SlotConfirmArchive or SlotFailArchive reports.

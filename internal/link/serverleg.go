@@ -211,6 +211,9 @@ func (l *serverLeg) requestFlagsLocked(flags leaseFlags) {
 
 // applyFlags returns the flags that hold afterwards.
 func applyFlags(session protocol.Conn, flags leaseFlags) leaseFlags {
+	if recording, ok := session.(RecordingConn); ok && flags&leaseRecorded != 0 {
+		recording.RecordChanges()
+	}
 	leased, ok := session.(LeasedConn)
 	if !ok {
 		return flags

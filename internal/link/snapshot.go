@@ -10,8 +10,8 @@ import (
 	"decoysplice/internal/visit"
 )
 
-// A leg with TransferSnapshot has a snapshot as its output. A leg with TransferRestore creates a
-// slot from one. Its host sends an empty message whenever its queue of restores has advanced, an end
+// A leg with TransferSnapshot has the position of a snapshot, a ChangeMessage, and then that snapshot as its output. A leg with TransferRestore
+// creates a slot from one, which records may follow. Its host sends an empty message whenever its queue of restores has advanced, an end
 // marker to ask for the snapshot, and another one when the slot works. That has protocol.Approximate if a server stays down.
 
 // Transfer makes a leg carry a slot's snapshot instead of a session.
@@ -40,7 +40,7 @@ const ArchiveDelay = time.Second
 // SessionIdleTime is how long no session of a slot must have had a message before a snapshot beside them.
 const SessionIdleTime = 2 * time.Second
 
-// ArchiveJob asks a proxy to store the snapshot of a slot at its visit's owners, if they call the visit dirty.
+// ArchiveJob asks a proxy to store the snapshot of a slot at its visit's owners, if they call the visit dirty or have many changes.
 type ArchiveJob struct {
 	Slot visit.Slot `json:"slot"`
 	Key  visit.Key  `json:"key"`
@@ -93,6 +93,23 @@ func ReadSnapshotChunk(snapshot io.Reader) (chunk protocol.Message, err error) {
 		chunk.Flags, err = protocol.End, nil
 	}
 	return chunk, err
+}
+
+// Snapshot is the output of a leg with TransferSnapshot.
+type Snapshot struct {
+	io.Reader
+	// Generation is the slot's. The snapshot has its changes up to Sequence, and any later one applies to it.
+	Generation, Sequence uint64
+}
+
+// ReceiveSnapshot reads the first output of leg.
+func ReceiveSnapshot(leg *Leg) (Snapshot, error) {
+	first, err := leg.Read()
+	if err != nil {
+		return Snapshot{}, rejectEOF(err)
+	}
+	position, err := DecodeChangeMessage(first)
+	return Snapshot{Reader: &SnapshotReader{ReadChunk: leg.Read}, Generation: leg.GetSlotGeneration(), Sequence: position.Sequence}, err
 }
 
 // SnapshotReader reverses ReadSnapshotChunk. It returns io.EOF only after the last chunk.

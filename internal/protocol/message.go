@@ -106,10 +106,6 @@ const (
 	Flush
 )
 
-// FollowsSnapshot marks a session's first output after the start of a snapshot of its slot. It exists only between
-// the decoy host and the proxy's lease, and shares the bit of a flag that only inputs have.
-const FollowsSnapshot = Repeated
-
 // Message is one unit of input or output. Its slices are immutable once the
 // message has been returned by Conn.Read or passed to Conn.Write, so receivers
 // may retain them.

@@ -50,6 +50,16 @@ func (m *Machine) PrefersWholeVM() bool { return m.handoff.prefersWholeVM }
 // HasTarget reports whether a full machine replays the session for a handoff.
 func (m *Machine) HasTarget() bool { return m.legs.findRole(roleTarget) != nil }
 
+// FindTriggeredTarget returns a handoff's target that has been sent the trigger ahead of its promotion.
+func (m *Machine) FindTriggeredTarget() (_ LegID, found bool) {
+	for _, l := range m.legs {
+		if l.role == roleTarget && l.hasHeadInput {
+			return l.id, true
+		}
+	}
+	return 0, false
+}
+
 // HandleLegClaimed reports that leg id can no longer be evicted.
 func (m *Machine) HandleLegClaimed(id LegID) {
 	if l := m.legs.findLeg(id); l != nil {

@@ -23,7 +23,7 @@ type appendQueue struct {
 	appendedVersion uint64
 	err             error
 	isRunning       bool
-	// segment, unless it is nil, is the member's latest. Only runAppends uses it, and it ends with the membership.
+	// segment, unless it is nil, is the member's latest. Only runAppends, and after it AppendChanges, use it, and it ends with the membership.
 	segment *blobWriter
 	// segmentContext ends its calls. The member's mutex guards cancelSegment and holderNames.
 	segmentContext context.Context
@@ -84,7 +84,7 @@ func (m *Member) runAppends() {
 		if len(batch) == 0 {
 			return
 		}
-		next, err := m.extendLog(state.Log, batch)
+		next, err := m.extendLog(m.ctx, logTarget{log: state.Log, tailLimit: tailLimit, getLog: state.getDeltas}, batch)
 		if err != nil {
 			m.update(func() { m.appends.err = err })
 			continue
@@ -148,13 +148,24 @@ func (q *appendQueue) listBatch() (batch []queuedItem) {
 	return batch
 }
 
-// extendLog returns the log with batch at its end, once the holders of its blobs have that.
-func (m *Member) extendLog(log deltaLog, batch []queuedItem) (deltaLog, error) {
+// logTarget is a committed log that an append extends.
+type logTarget struct {
+	log       deltaLog
+	tailLimit int
+	// droppedFrame precedes the first frame that is still needed.
+	droppedFrame uint64
+	// getLog finds those frames in a later state.
+	getLog func(State) (deltaLog, error)
+}
+
+// extendLog returns the log with batch at its end, once the holders of its blobs have that. ctx only ends its retries.
+func (m *Member) extendLog(ctx context.Context, target logTarget, batch []queuedItem) (deltaLog, error) {
+	log := target.log
 	size := len(log.Tail)
 	for _, item := range batch {
 		size += item.getFrameSize()
 	}
-	if size <= tailLimit {
+	if size <= target.tailLimit {
 		tail := []byte(log.Tail)
 		for _, item := range batch {
 			tail = item.appendFrame(tail)
@@ -165,7 +176,7 @@ func (m *Member) extendLog(log deltaLog, batch []queuedItem) (deltaLog, error) {
 	delays := backoff.Backoff{Minimum: time.Millisecond, Maximum: time.Second}
 	defer time.AfterFunc(holderProbeDelay, m.probeOwners).Stop()
 	for refusalCount := 0; ; {
-		err := m.writeSegment(log, batch, timeouts.RecordFailure())
+		err := m.writeSegment(target, batch, timeouts.RecordFailure())
 		if err == nil {
 			return log.withSegment(m.appends.segment.blob), nil
 		}
@@ -183,23 +194,23 @@ func (m *Member) extendLog(log deltaLog, batch []queuedItem) (deltaLog, error) {
 		if errors.Is(err, ErrFull) {
 			refusalCount++
 		}
-		if refusalCount > copyCount || errors.Is(err, ErrLost) || errors.Is(err, ErrConflict) || !sleep.For(m.ctx, delays.RecordFailure()) {
+		if refusalCount > copyCount || errors.Is(err, ErrLost) || errors.Is(err, ErrConflict) || !sleep.For(ctx, delays.RecordFailure()) {
 			return log, err
 		}
 	}
 }
 
-// writeSegment makes the member's segment end with the tail of log and batch.
-func (m *Member) writeSegment(log deltaLog, batch []queuedItem, timeout time.Duration) error {
-	q, segments := &m.appends, log.listSegments()
-	if q.segment == nil || len(segments) == 0 || segments[len(segments)-1] != q.segment.blob {
-		if err := m.createSegment(log.countKeptFrames()+1, timeout); err != nil {
+// writeSegment makes the member's segment end with the tail of target and batch. It continues none that has dropped frames, so that a later archive frees it.
+func (m *Member) writeSegment(target logTarget, batch []queuedItem, timeout time.Duration) error {
+	q, segments := &m.appends, target.log.listSegments()
+	if q.segment == nil || len(segments) == 0 || segments[len(segments)-1] != q.segment.blob || q.segment.blob.FirstFrame <= target.droppedFrame {
+		if err := m.createSegment(max(target.log.countKeptFrames(), target.droppedFrame)+1, timeout); err != nil {
 			return err
 		}
 	}
 	ctx, cancel := context.WithTimeout(m.ctx, leaveTimeout)
 	defer cancel()
-	for earlier, err := range m.ReadDeltas(ctx, q.segment.blob.LastFrame, batch[0].Version-1, WithPayloads) {
+	for earlier, err := range m.readFrames(ctx, frameRange{First: q.segment.blob.LastFrame + 1, Last: batch[0].Version - 1}, target.getLog) {
 		if err == nil {
 			err = q.segment.addFrame(earlier)
 		}

@@ -6,15 +6,17 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"iter"
+	"slices"
 
 	"decoysplice/internal/protocol"
 )
 
-// IsDirty reports whether the visit's slot may have run a command that neither the log nor Archive has.
+// IsDirty reports whether the visit's slot may have run a command that neither the log nor the slot's copy has.
 func (s State) IsDirty() bool { return s.Writer != "" }
 
-// HasArchive reports whether an archive of a slot has replaced the log.
-func (s State) HasArchive() bool { return s.Archive != Blob{} }
+// HasArchive reports whether an archive or a base of a slot has replaced the log.
+func (s State) HasArchive() bool { return s.Archive != Blob{} || s.Changes.HasBase }
 
 // HasForeignArchive reports whether the visit has an archive that no replay of sessionID reproduces.
 func (s State) HasForeignArchive(sessionID string) bool {
@@ -36,6 +38,20 @@ func (m *Member) SetSlot(next Slot, version uint64) {
 	m.proposeInSlot(next, func(state *State) { state.setSlot(m.session.SessionID, next, version) })
 }
 
+// SetRecordedSlot is SetSlot in the same round as the slot's first AppendChanges or MarkUnrecorded. Until
+// then, or until SendChanges or Leave, all changes of the member stay pending.
+func (m *Member) SetRecordedSlot(next Slot, version uint64) {
+	m.update(func() {
+		if m.proposal.isHeld = !m.isPendingLocked(); !m.proposal.isHeld {
+			m.usedSlot = next
+		}
+		m.proposeLocked(func(state *State) { state.setSlot(m.session.SessionID, next, version) })
+	})
+}
+
+// SendChanges ends the wait of SetRecordedSlot.
+func (m *Member) SendChanges() { m.update(func() { m.proposal.isHeld = false }) }
+
 // SetDirtySlot is SetSlot and MarkDirty in one change.
 func (m *Member) SetDirtySlot(next Slot, version uint64) {
 	m.proposeInSlot(next, func(state *State) {
@@ -50,19 +66,18 @@ func (s *State) setSlot(sessionID string, next Slot, version uint64) {
 	}
 }
 
-// SetRestoredSlot makes next, which is a restoration of basis.Archive, the visit's slot, if it has
-// still that archive, is not dirty, and has basis.Slot or none.
+// SetRestoredSlot makes next, which is a restoration of basis, the visit's slot, if it has
+// still that copy, is not dirty, and has basis.Slot or none.
 func (m *Member) SetRestoredSlot(next Slot, basis State) {
 	m.propose(func(state *State) {
-		if state.HasArchive() && state.Archive == basis.Archive && !state.IsDirty() && (!state.HasSlot() || state.Slot == basis.Slot) {
+		if state.HasArchive() && state.HasSameCopy(basis) && !state.IsDirty() && (!state.HasSlot() || state.Slot == basis.Slot) {
 			state.Slot, state.IsShared, state.MissingSlot, state.SoleWriter = next, false, Slot{}, ""
 		}
 	})
 }
 
-// MarkDirty makes the session a writer if used is the visit's slot, and outdates any archive that
-// is being saved. A connection calls it once it is open in the slot and before its first output,
-// even if the visit is dirty, and again before its first output that follows the start of a snapshot.
+// MarkDirty is MarkUnrecorded for a slot whose host numbers no changes, and so takes no snapshot. It does
+// not block. A connection calls it once it is open in the slot and before its first output, even if the visit is dirty.
 func (m *Member) MarkDirty(used Slot) {
 	m.update(func() {
 		m.usedSlot = used
@@ -72,56 +87,38 @@ func (m *Member) MarkDirty(used Slot) {
 }
 
 func (s *State) markDirty(sessionID string, used Slot) {
-	if s.Slot != used {
-		return
-	}
-	s.addWriter(sessionID)
-	s.outdateSnapshots()
-}
-
-func (s *State) outdateSnapshots() {
-	if s.IsArchiving {
-		s.IsArchiving, s.Generation = false, s.Generation+1
+	if s.Slot == used {
+		s.addWriter(sessionID)
 	}
 }
 
-// ClearDirtyMark undoes the session's MarkDirty and the archives of its slot, unless another session has marked that too.
+// ClearDirtyMark undoes the session's dirty mark and the copy of its slot, unless another session has marked that too.
 // It follows Fence, in a successor that knows that no former owner has sent the attacker a slot's output.
 func (m *Member) ClearDirtyMark() {
 	m.propose(func(state *State) {
 		if cmp.Or(state.Writer, state.SoleWriter) != m.session.SessionID {
 			return
 		}
-		if !state.HasForeignArchive(m.session.SessionID) {
-			state.Archive, state.SoleWriter, state.MissingSlot = Blob{}, "", Slot{}
+		switch {
+		case !state.HasForeignArchive(m.session.SessionID):
+			state.Archive, state.SoleWriter, state.MissingSlot, state.Writer = Blob{}, "", Slot{}, ""
+			state.Changes = slotLog{DroppedFrame: state.Changes.LastFrame, LastFrame: state.Changes.LastFrame}
+		case state.Changes.LastFrame == 0: // Otherwise the mark may have dropped changes.
+			state.Writer = ""
 		}
-		state.Writer = ""
-		state.outdateSnapshots()
 	})
 }
 
-// BeginArchive returns the committed state. If that is written and has the slot source, it is a basis for SaveArchive.
-func (m *Member) BeginArchive(ctx context.Context, source Slot) (State, error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.refreshViewsLocked()
-	if state, err := m.readCommittedStateLocked(ctx); err != nil || state.Slot != source || !state.IsWritten() {
-		return state, err
-	}
-	m.proposeLocked(func(state *State) { state.IsArchiving = state.IsArchiving || state.Slot == source && state.IsWritten() })
-	return m.readCommittedStateLocked(ctx)
-}
-
-// SaveArchive streams content to two owners and makes it the visit's archive, which clears IsDirty and
-// frees the previous archive. basis is a result of BeginArchive, after which a snapshot of basis.Slot began.
+// SaveArchive streams content, a snapshot of basis.Slot that has its changes up to sequence, to two owners. It makes that the
+// visit's archive, which clears IsDirty and frees the previous archive and those changes. basis is a written, committed state.
 // It also frees the log, unless only the slot's creator has written, and hasLease is set or that session is a member.
 //
-// It returns ErrConflict if MarkDirty or a change of the slot has intervened, and ErrFull if content
-// exceeds a limit. After the failure of an owner, the next call prefers the others.
-func (m *Member) SaveArchive(ctx context.Context, basis State, content io.Reader, hasLease bool) error {
+// It returns ErrConflict if a later dirty mark, base or archive, or a change of the slot, has intervened, and ErrFull
+// if content exceeds a limit. After the failure of an owner, the next call prefers the others.
+func (m *Member) SaveArchive(ctx context.Context, basis State, sequence uint64, content io.Reader, hasLease bool) error {
 	isCurrent := func(state State) bool {
 		isSameSlot := state.Slot == basis.Slot || state.MissingSlot == basis.Slot
-		return basis.IsArchiving && isSameSlot && state.Generation == basis.Generation && state.Archive == basis.Archive
+		return isSameSlot && state.IsWritten() && state.Archive == basis.Archive && sequence >= state.Changes.selectSource(basis.Slot).MinSnapshot
 	}
 	archive, err := m.writeArchive(ctx, content)
 	if err != nil {
@@ -130,17 +127,21 @@ func (m *Member) SaveArchive(ctx context.Context, basis State, content io.Reader
 		return err
 	}
 	mayReplay, creator := hasLease || m.GetStatus().IsWriterConnected, basis.Slot.SessionID
+	m.mutex.Lock()
+	replaced := slices.Concat(basis.listBlobs(), m.committed.listBlobs(), []Blob{archive})
+	m.mutex.Unlock()
 	m.propose(func(state *State) {
 		if !isCurrent(*state) {
 			return
 		}
-		if mayReplay && !state.HasOtherWriter(creator) && !state.HasForeignArchive(creator) {
+		if state.Changes.selectSource(basis.Slot); mayReplay && state.mayReplayCreator(creator) {
 			state.SoleWriter = creator
 		} else {
 			state.SoleWriter, state.Log = "", deltaLog{}
 		}
 		state.Archive, state.Writer, state.MissingSlot = archive, "", Slot{}
-		state.IsArchiving, state.Generation = false, state.Generation+1
+		state.Changes.HasBase = false
+		state.Changes.dropChanges(sequence)
 	})
 	m.mutex.Lock()
 	m.waitUntilLocked(ctx, func() bool { return !m.isPendingLocked() })
@@ -149,14 +150,14 @@ func (m *Member) SaveArchive(ctx context.Context, basis State, content io.Reader
 	if isPending {
 		return ErrNoQuorum
 	}
-	m.freeBlobs(append(basis.listBlobs(), archive)...)
+	m.freeBlobs(replaced...)
 	if state.Archive != archive {
 		return fmt.Errorf("%w: the slot has changed since the archive was taken", ErrConflict)
 	}
 	return nil
 }
 
-// ProbeArchiveSpace follows BeginArchive, and fails if the owners would refuse even an archive of one byte. It does no
+// ProbeArchiveSpace follows a read of the state, and fails if the owners would refuse even an archive of one byte. It does no
 // I/O while they report space. That report is for deltas, and so excludes what a new archive would free.
 func (m *Member) ProbeArchiveSpace(ctx context.Context) error {
 	if m.GetStatus().RemainingBytes > 0 {
@@ -199,25 +200,28 @@ func fillBuffer(source io.Reader, buffer []byte) (size int, err error) {
 	return size, err
 }
 
-// OpenArchive streams the content of archive, a value of State.Archive. Its reads fail as ReadDeltas does.
-func (m *Member) OpenArchive(ctx context.Context, archive Blob) io.ReadCloser {
+// OpenArchive streams the archive of basis, and then the pieces of its changes. Its reads fail as ReadDeltas does.
+func (m *Member) OpenArchive(ctx context.Context, basis State) io.ReadCloser {
 	ctx, cancel := context.WithCancel(ctx)
 	reader, writer := io.Pipe()
-	frames := m.readFrames(ctx, frameRange{First: archive.FirstFrame, Last: archive.LastFrame}, func(state State) (deltaLog, error) {
-		if state.Archive != archive {
+	archiveFrames := m.readFrames(ctx, frameRange{First: 1, Last: basis.Archive.LastFrame}, func(state State) (deltaLog, error) {
+		if state.Archive != basis.Archive {
 			return deltaLog{}, fmt.Errorf("%w: the archive has been replaced", ErrConflict)
 		}
-		return deltaLog{}.withSegment(archive), nil
+		return deltaLog{}.withSegment(basis.Archive), nil
 	})
+	changeFrames := m.readFrames(ctx, frameRange{First: basis.Changes.DroppedFrame + 1, Last: basis.Changes.LastFrame}, basis.getChanges)
 	go func() {
 		defer writer.Close()
-		for frame, err := range frames {
-			if err == nil {
-				_, err = writer.Write(frame.Payload)
-			}
-			if err != nil {
-				writer.CloseWithError(err)
-				return
+		for _, frames := range []iter.Seq2[Entry, error]{archiveFrames, changeFrames} {
+			for frame, err := range frames {
+				if err == nil {
+					_, err = writer.Write(frame.Payload)
+				}
+				if err != nil {
+					writer.CloseWithError(err)
+					return
+				}
 			}
 		}
 	}()

@@ -18,8 +18,9 @@ import (
 )
 
 // storeVersion covers the database, the change log and the blobs. A database without one has
-// version 1, whose records are valid: one with a writer is dirty, and none has a log.
-const storeVersion = "2"
+// version 1, whose records are valid: one with a writer is dirty, and none has a log. Those of version 2
+// are valid too, and have no State.Changes. A build that ignored those would restore an older state.
+const storeVersion = "3"
 
 // nextSuffix names a file until it replaces the one without that suffix.
 const nextSuffix = ".next"
@@ -68,7 +69,7 @@ func readDatabase(path string) (content databaseContent, err error) {
 
 func (c *databaseContent) readBuckets(transaction *bbolt.Tx) (damage error) {
 	if format := transaction.Bucket(formatBucketName); format != nil {
-		if version := format.Get(versionKey); version != nil && string(version) != "1" && string(version) != storeVersion {
+		if version := format.Get(versionKey); version != nil && !slices.Contains([]string{"1", "2", storeVersion}, string(version)) {
 			return fmt.Errorf("the format version is %q, expected %q", version, storeVersion)
 		}
 		c.identity = string(format.Get(identityKey))

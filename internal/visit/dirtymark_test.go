@@ -25,3 +25,12 @@ func TestSuccessorClearsOnlyItsOwnDirtyMark(t *testing.T) {
 		})
 	}
 }
+
+// markNextSequence is MarkUnrecorded, without its wait, for a write that no earlier snapshot has.
+func (m *Member) markNextSequence(used Slot) {
+	m.proposeInSlot(used, func(state *State) {
+		if state.Slot == used {
+			state.markUnrecorded(m.session.SessionID, state.Changes.selectSource(used).Sequence+1)
+		}
+	})
+}

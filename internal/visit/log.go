@@ -3,7 +3,9 @@ package visit
 import (
 	"encoding/base64"
 	"encoding/binary"
+	"io"
 	"slices"
+	"strings"
 )
 
 const (
@@ -55,8 +57,32 @@ func (l deltaLog) listSegments() []Blob {
 // withSegment returns the log that ends with last, which replaces the frames from its first one on.
 func (l deltaLog) withSegment(last Blob) deltaLog {
 	segments := slices.DeleteFunc(l.listSegments(), func(segment Blob) bool { return segment.FirstFrame >= last.FirstFrame })
-	encoded, _ := binary.Append(nil, binary.LittleEndian, append(segments, last)) // Blob has a fixed size.
-	return deltaLog{Segments: binaryString(encoded)}
+	return deltaLog{Segments: encodeSegments(append(segments, last))}
+}
+
+func (l deltaLog) openTail() *io.SectionReader {
+	return io.NewSectionReader(strings.NewReader(string(l.Tail)), 0, int64(len(l.Tail)))
+}
+
+// getFirstTailFrame returns 0 for an empty tail.
+func (l deltaLog) getFirstTailFrame() uint64 {
+	var first frameHeader
+	_ = binary.Read(l.openTail(), binary.LittleEndian, &first) // A scan reports a damaged frame.
+	return first.Number
+}
+
+// withoutFrames returns the log without the tail's frames up to last, and without the segments that have no later one.
+func (l deltaLog) withoutFrames(last uint64) deltaLog {
+	segments := slices.DeleteFunc(l.listSegments(), func(segment Blob) bool { return segment.LastFrame <= last })
+	tail := l.openTail()
+	_ = scanFrames(tail, l.getFirstTailFrame(), frameRange{Last: last, Payloads: WithoutPayloads}, func(Entry) error { return nil }) // It fails at the tail's end.
+	offset, _ := tail.Seek(0, io.SeekCurrent)
+	return deltaLog{Segments: encodeSegments(segments), Tail: l.Tail[min(offset, tail.Size()):]}
+}
+
+func encodeSegments(segments []Blob) binaryString {
+	encoded, _ := binary.Append(nil, binary.LittleEndian, segments) // Blob has a fixed size.
+	return binaryString(encoded)
 }
 
 // countKeptFrames returns the number of frames that a new segment leaves where they are. It takes
@@ -102,14 +128,20 @@ func (s State) getAppendedVersion(sessionID string) uint64 {
 // isLogOpen reports whether the log is the visit's state, and not a slot or its archive.
 func (s State) isLogOpen() bool { return !s.HasSlot() && !s.IsDirty() && !s.HasArchive() }
 
+// HasLog reports whether the owners store deltas.
+func (s State) HasLog() bool { return s.Log != deltaLog{} }
+
 func (s State) listBlobs() []Blob {
-	if s.HasArchive() {
-		return append(s.Log.listSegments(), s.Archive)
+	blobs := append(s.Log.listSegments(), s.Changes.Log.listSegments()...)
+	if s.Archive != (Blob{}) {
+		blobs = append(blobs, s.Archive)
 	}
-	return s.Log.listSegments()
+	return blobs
 }
 
-func (s State) hasBlobs() bool { return s.HasArchive() || s.Log.Segments != "" }
+func (s State) hasBlobs() bool {
+	return s.Archive != Blob{} || s.Log.Segments != "" || s.Changes.Log.Segments != ""
+}
 
 // moveToFront inserts latest at index 0, and drops the element that isReplaced selects, or else the last.
 func moveToFront[T any](list []T, latest T, isReplaced func(T) bool) {

@@ -402,8 +402,8 @@ func checkArchiveReplacesTheLog(t *testing.T, isCreator bool) {
 		}
 		version := commitDeltas(t, m, 900_000).Version
 		markDirty := func() State {
-			m.MarkDirty(slot)
-			state, err := m.BeginArchive(t.Context(), slot)
+			m.markNextSequence(slot)
+			state, err := m.ReadCommittedState(t.Context())
 			testenv.RequireNoError(t, err)
 			return state
 		}
@@ -414,14 +414,14 @@ func checkArchiveReplacesTheLog(t *testing.T, isCreator bool) {
 		content := make([]byte, 3*chunkSize)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(content) // It never fails.
 		outdated, basis := markDirty(), markDirty()
-		if err := m.SaveArchive(t.Context(), outdated, bytes.NewReader(content), false); !errors.Is(err, ErrConflict) {
+		if err := m.SaveArchive(t.Context(), outdated, outdated.GetChangeSequence(outdated.Slot), bytes.NewReader(content), false); !errors.Is(err, ErrConflict) {
 			t.Errorf("an outdated archive has the error %v, expected ErrConflict", err)
 		}
 		truncated := io.MultiReader(bytes.NewReader(content), iotest.ErrReader(io.ErrUnexpectedEOF))
-		if m.SaveArchive(t.Context(), basis, truncated, false) == nil || !m.GetStatus().IsDirty() {
+		if m.SaveArchive(t.Context(), basis, basis.GetChangeSequence(basis.Slot), truncated, false) == nil || !m.GetStatus().IsDirty() {
 			t.Error("a truncated archive was saved")
 		}
-		testenv.RequireNoError(t, m.SaveArchive(t.Context(), basis, bytes.NewReader(content), false))
+		testenv.RequireNoError(t, m.SaveArchive(t.Context(), basis, basis.GetChangeSequence(basis.Slot), bytes.NewReader(content), false))
 		time.Sleep(time.Second)
 		if isCreator { // The log stays for its failover, until an archive follows its departure.
 			if state := m.GetStatus().State; state.IsDirty() || !state.HasArchive() || state.SoleWriter != slot.SessionID || state.Log.getSize() < 900_000 {
@@ -431,16 +431,16 @@ func checkArchiveReplacesTheLog(t *testing.T, isCreator bool) {
 			m = c.proxies[0].Observe(NewKey(m.binding))
 			defer leaveVisit(m)
 			time.Sleep(time.Second)
-			basis, err := m.BeginArchive(t.Context(), slot)
+			basis, err := m.ReadCommittedState(t.Context())
 			testenv.RequireNoError(t, err)
-			testenv.RequireNoError(t, m.SaveArchive(t.Context(), basis, bytes.NewReader(content), false))
+			testenv.RequireNoError(t, m.SaveArchive(t.Context(), basis, basis.GetChangeSequence(basis.Slot), bytes.NewReader(content), false))
 			time.Sleep(time.Second)
 		}
 		state, holders := m.GetStatus().State, c.listHolderNames()
 		if stored := c.owners[holders[0]].CountStoredBytes(); state.IsDirty() || len(holders) != copyCount || stored != state.Archive.Size+fileOverhead {
 			t.Errorf("the holders %v store %d bytes for the state %+v", holders, stored, state)
 		}
-		archive := m.OpenArchive(t.Context(), state.Archive)
+		archive := m.OpenArchive(t.Context(), state)
 		defer archive.Close()
 		start := make([]byte, 1000)
 		_, err := io.ReadFull(archive, start)

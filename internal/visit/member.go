@@ -48,6 +48,8 @@ type Member struct {
 	owesRelease                         bool
 	keepsVisit, needsAllOwners, hasLeft bool
 	isCarryScheduled                    bool
+	// hasEarlyConfirmation is set from a RequireConfirmation until the next ConfirmSlot.
+	hasEarlyConfirmation bool
 }
 
 // Status is what a member knows about its visit.
@@ -228,7 +230,7 @@ func (m *Member) Release() { m.update(func() { m.intent, m.owesRelease = intentN
 // Leave ends the membership after the pending changes. It does not block.
 func (m *Member) Leave() {
 	m.update(func() {
-		m.hasLeft = true
+		m.hasLeft, m.proposal.isHeld = true, false
 		if m.hasUnsavedChangesLocked() {
 			time.AfterFunc(leaveTimeout, func() { m.update(m.cancel) })
 		}

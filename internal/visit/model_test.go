@@ -380,7 +380,7 @@ func (c *modelConnection) runInSlot(state State) (isEnded bool, err error) {
 	}
 	c.member.KeepVisit()
 	c.member.MarkShared(state.Slot)
-	c.member.MarkDirty(state.Slot)
+	c.member.markNextSequence(state.Slot)
 	marked, err := c.member.WaitForChanges(c.ctx)
 	c.sleepUpTo(20 * time.Millisecond)
 	c.update(func() {
@@ -389,15 +389,15 @@ func (c *modelConnection) runInSlot(state State) (isEnded bool, err error) {
 			c.observeLocked(slot.writes, len(c.confirmed)+1)
 		}
 	})
-	c.archiveSlot(state.Slot)
+	c.archiveSlot()
 	return true, err
 }
 
 // archiveSlot may destroy the slot afterwards.
-func (c *modelConnection) archiveSlot(source Slot) {
+func (c *modelConnection) archiveSlot() {
 	observer := c.trackMember(c.proxies[c.drawInt(len(c.proxies))].Observe(NewKey(newBinding(0))))
 	defer observer.Leave()
-	basis, err := observer.BeginArchive(c.ctx, source)
+	basis, err := observer.ReadCommittedState(c.ctx)
 	var content string
 	c.update(func() {
 		if slot := c.slots[basis.Slot]; err == nil && slot != nil && slot.connectionCount == 0 {
@@ -408,7 +408,7 @@ func (c *modelConnection) archiveSlot(source Slot) {
 		return
 	}
 	c.sleepUpTo(200 * time.Millisecond)
-	err = observer.SaveArchive(c.ctx, basis, strings.NewReader(content), c.drawInt(2) == 0)
+	err = observer.SaveArchive(c.ctx, basis, basis.GetChangeSequence(basis.Slot), strings.NewReader(content), c.drawInt(2) == 0)
 	if isDestroyed := c.drawInt(2) == 0; isDestroyed && (err == nil || c.drawInt(4) == 0) {
 		c.update(func() { c.slots[basis.Slot] = nil })
 		// A connection may have marked the slot since, and SaveArchive may yet commit.
@@ -433,7 +433,7 @@ func (c *modelCluster) countSessions() (count int) {
 }
 
 func (c *modelConnection) restoreArchive(state State) error {
-	archive := c.member.OpenArchive(c.ctx, state.Archive)
+	archive := c.member.OpenArchive(c.ctx, state)
 	defer archive.Close()
 	content, err := io.ReadAll(archive)
 	if err == nil {

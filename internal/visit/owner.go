@@ -25,6 +25,8 @@ type ownerLink struct {
 	sequence, releaseSequence int
 	// refreshSequence is the lowest of a view that counts.
 	refreshSequence int
+	// confirmSequence is the lowest of a view that follows the latest Member.RequireConfirmation.
+	confirmSequence int
 	freedBlobs      []uint64 // not sent yet
 	intent          intent
 	guess           *guess // set until the owner has judged it

@@ -14,7 +14,7 @@ import (
 // getNextFrame returns the lowest LastFrame of a blob that a later state can add, or 0 if there is none.
 func (s State) getNextFrame() uint64 {
 	switch {
-	case s.IsArchiving:
+	case s.HasSlot(), s.MissingSlot != Slot{}:
 		return 1
 	case s.HasArchive():
 		return 0

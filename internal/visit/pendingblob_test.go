@@ -62,14 +62,16 @@ func TestPendingArchiveSurvivesTheLossOfEachHolderInTurn(t *testing.T) {
 		slot := Slot{Decoy: "full", SessionID: m.GetBinding().SessionID}
 		m.SetSlot(slot, 2)
 		m.MarkDirty(slot)
-		basis, err := m.BeginArchive(t.Context(), slot)
+		basis, err := m.ReadCommittedState(t.Context())
 		testenv.RequireNoError(t, err)
 		saved := make(chan error, 1)
 		c.loseHoldersBeforeCommit(t, m, func() {
-			go func() { saved <- m.SaveArchive(t.Context(), basis, strings.NewReader(content), false) }()
+			go func() {
+				saved <- m.SaveArchive(t.Context(), basis, basis.GetChangeSequence(basis.Slot), strings.NewReader(content), false)
+			}()
 		})
 		testenv.RequireNoError(t, <-saved)
-		archive := m.OpenArchive(t.Context(), m.GetStatus().Archive)
+		archive := m.OpenArchive(t.Context(), m.GetStatus().State)
 		defer archive.Close()
 		if read, err := io.ReadAll(archive); err != nil || string(read) != content {
 			t.Errorf("the archive has %d bytes and the error %v, expected %d", len(read), err, len(content))

@@ -28,6 +28,8 @@ type proposal struct {
 	phase         proposalPhase
 	ballot        ballot
 	conflictCount int
+	// isHeld is set while changes waits for another one, which is to share its round.
+	isHeld bool
 }
 
 func (p *proposal) isPending() bool { return len(p.changes) > 0 }
@@ -92,7 +94,7 @@ func (m *Member) predictStateLocked() State {
 
 func (m *Member) advanceProposalLocked() {
 	p := &m.proposal
-	for p.isPending() {
+	for p.isPending() && !p.isHeld {
 		isCommitted := m.isCommittedLocked()
 		highest := m.findHighestBallotLocked()
 		switch {

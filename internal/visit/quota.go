@@ -67,7 +67,7 @@ func (d *Directory) RegisterMetrics(registry *monitor.Monitor, isOwner func() bo
 
 // updateEntry follows each change of e's record or blobs.
 func (u *usage) updateEntry(e *entry) {
-	size := int64(len(e.record.Log.Tail) + len(e.record.Identity.Role))
+	size := int64(len(e.record.Log.Tail) + len(e.record.Changes.Log.Tail) + len(e.record.Identity.Role))
 	for _, stored := range e.blobs {
 		size += fileOverhead + stored.size
 	}
@@ -84,9 +84,9 @@ func (u *usage) updateEntry(e *entry) {
 
 func (u *usage) getNodeLimit() int64 { return min(u.limits.NodeMiB<<20, u.capacity) }
 
-// getRemainingBytes returns the size of the further deltas that e's emulator may confirm.
+// getRemainingBytes returns the size of the further deltas or changes that e may confirm.
 func (u *usage) getRemainingBytes(e *entry) int64 {
-	return u.getFreeBytes(e, e.record.Log.getSize(), 0)
+	return u.getFreeBytes(e, max(e.record.Log.getSize(), e.record.Archive.Size+e.record.Changes.Log.getSize()), 0)
 }
 
 // getArchiveLimit returns the size up to which an archive may replace all that the owner stores for e.

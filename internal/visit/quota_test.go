@@ -35,9 +35,9 @@ func TestArchivesObeyTheBoundsOfStorage(t *testing.T) {
 			binding.Protocol, binding.Source = step.protocolName, netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, step.source}), 1)
 			m, _ := c.enterVisit(t, binding)
 			m.SetDirtySlot(testSlot, 0)
-			basis, err := m.BeginArchive(t.Context(), testSlot)
+			basis, err := m.ReadCommittedState(t.Context())
 			testenv.RequireNoError(t, err)
-			if err := m.SaveArchive(t.Context(), basis, bytes.NewReader(make([]byte, step.size)), false); !errors.Is(err, step.expected) {
+			if err := m.SaveArchive(t.Context(), basis, basis.GetChangeSequence(basis.Slot), bytes.NewReader(make([]byte, step.size)), false); !errors.Is(err, step.expected) {
 				t.Errorf("%s: the error is %v, expected %v", step.name, err, step.expected)
 			}
 			leaveVisit(m)

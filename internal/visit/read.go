@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"slices"
-	"strings"
 	"time"
 
 	"decoysplice/internal/base/backoff"
@@ -27,15 +25,18 @@ var (
 // is the last value: ErrLost if no owner has a delta or ctx ends first, or ErrConflict if an archive
 // has replaced the log. A complete read keeps the visit.
 func (m *Member) ReadDeltas(ctx context.Context, after, last uint64, payloads Payloads) iter.Seq2[Entry, error] {
-	return m.readFrames(ctx, frameRange{First: after + 1, Last: last, Payloads: payloads}, func(state State) (deltaLog, error) {
-		if state.HasArchive() && state.SoleWriter == "" {
-			return deltaLog{}, fmt.Errorf("%w: an archive has replaced the log", ErrConflict)
-		}
-		if state.Version < last {
-			return deltaLog{}, fmt.Errorf("%w: the log ends at version %d, expected %d", ErrLost, state.Version, last)
-		}
-		return state.Log, nil
-	})
+	return m.readFrames(ctx, frameRange{First: after + 1, Last: last, Payloads: payloads}, State{Version: last}.getDeltas)
+}
+
+// getDeltas returns the log of latest, if that has the deltas of s.
+func (s State) getDeltas(latest State) (deltaLog, error) {
+	if latest.HasArchive() && latest.SoleWriter == "" && !latest.HasLog() {
+		return deltaLog{}, fmt.Errorf("%w: an archive has replaced the log", ErrConflict)
+	}
+	if latest.Version < s.Version {
+		return deltaLog{}, fmt.Errorf("%w: the log ends at version %d, expected %d", ErrLost, latest.Version, s.Version)
+	}
+	return latest.Log, nil
 }
 
 // keepLogLocked lets a connection that has not logged in keep a visit, unless blobs of its log are lost.
@@ -124,11 +125,7 @@ func (m *Member) readLogPart(ctx context.Context, log deltaLog, unread *frameRan
 	segments := log.listSegments()
 	index := slices.IndexFunc(segments, func(segment Blob) bool { return segment.LastFrame >= unread.First })
 	if index < 0 {
-		firstNumber := uint64(1)
-		if len(segments) > 0 {
-			firstNumber += segments[len(segments)-1].LastFrame
-		}
-		err := scanFrames(io.NewSectionReader(strings.NewReader(string(log.Tail)), 0, int64(len(log.Tail))), firstNumber, *unread, handle)
+		err := scanFrames(log.openTail(), log.getFirstTailFrame(), *unread, handle)
 		if errors.Is(err, errDamagedFrame) {
 			return fmt.Errorf("%w: %w", errNoCopy, err)
 		}

@@ -8,7 +8,7 @@ func (m *Member) UseSlot(used Slot) { m.update(func() { m.usedSlot = used }) }
 // proposeInSlot is UseSlot and propose in one request.
 func (m *Member) proposeInSlot(used Slot, change func(*State)) {
 	m.update(func() {
-		m.usedSlot = used
+		m.usedSlot, m.proposal.isHeld = used, false
 		m.proposeLocked(change)
 	})
 }

@@ -106,7 +106,7 @@ func TestStoreOpensWithoutAVersionAndRefusesALaterOne(t *testing.T) {
 		c.expectSlot(t, 1, testSlot)
 	})
 	editDatabase(t, path, func(transaction *bbolt.Tx) error {
-		return transaction.Bucket(formatBucketName).Put(versionKey, []byte("3"))
+		return transaction.Bucket(formatBucketName).Put(versionKey, []byte("4"))
 	})
 	d := NewDirectory(returnTTL)
 	defer d.OpenStore(path)()

@@ -2,7 +2,7 @@
 // any proxies.
 //
 // A visit's State has every write that an attacker has been confirmed, in one of three places:
-// a log of the deltas that emulators report, a slot that IsDirty, or the Archive of a slot.
+// a log of the deltas that emulators report, a slot that IsDirty, or the Archive and Changes of a slot.
 // A session changes the State before it confirms a write. A visit that has lost that place is
 // refused with ErrLost.
 //
@@ -78,14 +78,12 @@ type State struct {
 	Log     deltaLog `json:"log,omitzero"`
 	// Authors lists the sessions that have last appended, the latest first.
 	Authors [8]author `json:"authors,omitzero"`
-	// Archive, if it is set, replaces Log for all sessions but SoleWriter.
-	Archive Blob `json:"archive,omitzero"`
-	// SoleWriter is the session whose transcript, after Log, has all that Archive has. It may still replace its slot by a replay.
+	// Archive and Changes are the copy of a slot. If HasArchive, they replace Log for all sessions but SoleWriter.
+	Archive Blob    `json:"archive,omitzero"`
+	Changes slotLog `json:"changes,omitzero"`
+	// SoleWriter is the session whose transcript, after Log, has all that the copy has. It may still replace its slot by a replay.
 	SoleWriter string `json:"sole_writer,omitempty"`
-	// IsArchiving is set from Member.BeginArchive until the next Member.MarkDirty, which raises Generation.
-	IsArchiving bool   `json:"archiving,omitempty"`
-	Generation  uint64 `json:"generation,omitempty"`
-	Slot        Slot   `json:"slot,omitzero"`
+	Slot       Slot   `json:"slot,omitzero"`
 	// SlotGeneration applies only while it names Slot.
 	SlotGeneration slotGeneration `json:"slot_generation,omitzero"`
 	// IsShared is set once a second connection uses Slot.
@@ -95,7 +93,7 @@ type State struct {
 	// Anchor is the connection of a split visit that no replay can move to another's slot, or severalWriters.
 	Anchor      string      `json:"anchor,omitempty"`
 	JointReplay JointReplay `json:"joint_replay,omitzero"`
-	// Writer is the session that may have written in a slot since Archive, or severalWriters.
+	// Writer is the session that may have written in a slot what its copy lacks, or severalWriters.
 	Writer string `json:"writer,omitempty"`
 	Pin    Pin    `json:"pin,omitzero"`
 	// MissingSlot, which is set only without a Slot, has all confirmed writes. Its

@@ -241,9 +241,8 @@ func TestDepartedVisitsSurviveTheLossOfTheirFullHost(t *testing.T) {
 
 	t.Log("a connection that is idle when its machine is lost")
 	c.waitForArchives(t, used.agent)
-	idle, savedCount := shell.openClient(), shell.sumCounters("slot_archives_total", "saved")
+	idle := shell.openClient()
 	secret := idle.runLine("head -c 9 /dev/urandom | base64 | tee /tmp/secret")
-	testenv.WaitUntil(t, "the visit has been saved", func() bool { return shell.sumCounters("slot_archives_total", "saved") > savedCount })
 	used.eraseDisk()
 	expectContains(t, idle.runLine("echo unconfirmed > /tmp/secret; echo confirmed"), "closed by remote host")
 	used, spare = spare, used
@@ -253,19 +252,19 @@ func TestDepartedVisitsSurviveTheLossOfTheirFullHost(t *testing.T) {
 	t.Log("a machine that returns with an old disk")
 	spare.restart()
 	testenv.RequireNoError(t, c.Kill(spare.host))
-	dirty := shell.withSource(2)
-	dirty.expectOnce("echo old > /tmp/f; "+trigger, triggerReply)
+	busy := shell.withSource(2)
+	busy.expectOnce("echo old > /tmp/f; "+trigger, triggerReply)
 	spare.restart()
 	c.waitForArchives(t, used.agent)
 	rollBack := used.copyDisk()
 	used.restart()
 	used.delayRestores(3 * time.Second) // The logins are told of the host's progress after 2 s.
 	writeValues()
-	dirty.openClient().expectLine("echo new > /tmp/f; while sleep 0.1; do echo never idle; done", "never idle")
+	busy.openClient().expectLine("echo new > /tmp/f; while sleep 0.1; do echo never idle; done", "never idle")
 	rollBack()
 	used.restart()
 	expectSlotValues(t, values, round)
-	dirty.expectOnce("cat /tmp/f", closedLogin)
+	busy.expectOnce("cat /tmp/f", "new")
 }
 
 func TestArchiveHasAJobsWriteThatFollowsTheDeparture(t *testing.T) {

@@ -24,12 +24,12 @@ func TestSuccessorRepeatsAHandoffThatOnlyTheVisitHas(t *testing.T) {
 	v.waitForGauge("proxy-1", "sessions_checkpointed", 1)
 	v.waitUntilLogged(`"tier":"cheap"`)
 
-	failpoints.Set("after-retain=proxy-1")
+	failpoints.Set("withhold-promotion=proxy-1")
 	_, err := io.WriteString(shell.stdin, trigger+" >> /tmp/f\n")
 	testenv.RequireNoError(t, err)
-	testenv.WaitUntil(t, "the visit's owner has stored a dirty slot", func() bool {
+	testenv.WaitUntil(t, "the visit's owner has stored the slot's base", func() bool {
 		database, _ := os.ReadFile(filepath.Join(c.Directory, "data", "agent-1", "visits.db"))
-		return bytes.Contains(database, []byte(`"writer":`))
+		return bytes.Contains(database, []byte(`"base":true`))
 	})
 	testenv.RequireNoError(t, c.Kill("proxy-1"))
 	const expected = "first " + triggerReply

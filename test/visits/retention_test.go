@@ -1,6 +1,7 @@
 package visits
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -37,15 +38,17 @@ func TestEvictedVisitIsRefused(t *testing.T) {
 	t.Parallel()
 	const sessionLimit, retentionLimit = 2, 20
 	failpoints := labtest.BuildWithFailpoints(t)
-	failpoints.Override("slot-store-size", 4<<20)
-	failpoints.Override("snapshot-memory-size", 3<<20)
+	failpoints.Override("slot-store-size", 24<<20)
+	failpoints.Override("snapshot-memory-size", 18<<20)
 	v := startCluster(t, lab.Options{Binary: failpoints.Binary, AgentCount: 1, FullCount: 1, FullSessionLimit: sessionLimit, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
-	// The disk takes 2 MiB of an evicted slot, and 0.5 MiB of a snapshot. The rest of this one's archive passes through memory, and that of v is too large.
+	// The disk takes 12 MiB of an evicted slot, and 3 MiB of a snapshot. The rest of this one's archive passes
+	// through memory, and that of v is too large. Both writes exceed the budget of a record.
 	archived := v.withSource(2 * retentionLimit)
-	archived.expectOnce(trigger+"; head -c 3M /dev/urandom > /tmp/large", triggerReply)
+	archived.expectOnce(trigger+"; head -c 18M /dev/urandom > /tmp/large", triggerReply)
 	archived.waitUntilLogged(`"source":"`+archived.source.String()+":", `"end_time"`)
 	v.waitForArchives(t, "agent-1")
-	v.expectOnce(trigger+"; head -c 4M /dev/urandom > /tmp/large", triggerReply)
+	v.expectOnce(trigger, triggerReply)
+	v.expectOnce("head -c 24M /dev/urandom > /tmp/large", "")
 	// A suspension that is refused evicts nothing, so the number of further visits that it takes varies.
 	isReset := func(other visitor) bool {
 		return regexp.MustCompile(`slot was reset because slots are scarce.* source=` + regexp.QuoteMeta(other.source.String()) + " ").Match(v.readNodeLog("agent-1"))
@@ -57,27 +60,28 @@ func TestEvictedVisitIsRefused(t *testing.T) {
 	}
 	testenv.WaitUntil(t, "both large slots have been reset", func() bool { return isReset(v) && isReset(archived) })
 	v.expectOnce("cat /tmp/f", closedLogin)
-	archived.expectOnce("wc -c < /tmp/large", "3145728")
+	archived.expectOnce("wc -c < /tmp/large", fmt.Sprint(18<<20))
 	for index := 1; index < retentionLimit+2; index += retentionLimit / 2 {
 		v.withSource(index).expectOnce("cat /tmp/f", "content")
 	}
 }
 
-// The slot exceeds the 2 MiB of an ordinary suspension, and the 3.5 MiB of a snapshot.
+// The slot exceeds the 12 MiB of an ordinary suspension, the 21 MiB of a snapshot, and the budget of a record.
 func TestLargeSlotWithoutAnArchiveIsSuspendedAsALastResort(t *testing.T) {
 	t.Parallel()
 	const sessionLimit, retentionLimit = 1, 10
 	failpoints := labtest.BuildWithFailpoints(t)
-	failpoints.Override("slot-store-size", 16<<20)
-	failpoints.Override("snapshot-memory-size", 3<<19)
+	failpoints.Override("slot-store-size", 96<<20)
+	failpoints.Override("snapshot-memory-size", 9<<20)
 	v := startCluster(t, lab.Options{Binary: failpoints.Binary, AgentCount: 1, FullCount: 1, FullSessionLimit: sessionLimit, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
-	v.expectOnce(trigger+"; head -c 4M /dev/urandom > /tmp/large", triggerReply)
+	v.expectOnce(trigger, triggerReply)
+	v.expectOnce("head -c 24M /dev/urandom > /tmp/large", "")
 	v.waitUntilLogged(`"source":"`+v.source.String()+":", `"end_time"`)
 	isEvicted := func() bool {
 		paths, _ := filepath.Glob(filepath.Join(v.Directory, "data/full-host-1/slots/*.slot"))
 		return strings.Contains(string(v.readNodeLog("agent-1")), "slot was reset") || slices.ContainsFunc(paths, func(path string) bool {
 			status, err := os.Stat(path)
-			return err == nil && status.Size() > 4<<20
+			return err == nil && status.Size() > 24<<20
 		})
 	}
 	for index := 1; index <= 2*retentionLimit && !isEvicted(); index++ {
@@ -86,7 +90,7 @@ func TestLargeSlotWithoutAnArchiveIsSuspendedAsALastResort(t *testing.T) {
 		writer.waitUntilLogged(`"source":"`+writer.source.String()+":", `"end_time"`)
 	}
 	testenv.WaitUntil(t, "the large slot has been evicted", isEvicted)
-	v.expectOnce("wc -c < /tmp/large", "4194304")
+	v.expectOnce("wc -c < /tmp/large", fmt.Sprint(24<<20))
 }
 
 func TestDepartedVisitSurvivesWhileASlowerDecoyHasFreeSlots(t *testing.T) {

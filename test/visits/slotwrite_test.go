@@ -3,7 +3,6 @@ package visits
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -90,22 +89,6 @@ func TestIdleVisitsSurviveTheLossOfTheirHost(t *testing.T) {
 	expectInParallel(t, visitCount, "kept", func(index int) string { return v.withSource(index).runOnce("cat /tmp/f") })
 }
 
-// A busy connection's writes have one copy, which is the known issue journal-1. The visit is refused, and never gets its older archive.
-func TestKnownIssueOfABusyVisitThatEndsWithItsHost(t *testing.T) {
-	t.Parallel()
-	c, used, spare := startOnOneHost(t, lab.Options{CheapCounts: map[string]int{"ssh": 1}})
-	v := c.newVisitor(t, "ssh")
-	busy := v.openClient()
-	busy.expectLine("echo old > /tmp/f; "+trigger+"; python3 -c ''", triggerReply)
-	spare.restart()
-	c.waitForCleanVisits(t)
-	busy.expectLine("echo new > /tmp/f; while sleep 0.1; do echo never idle; done", "never idle")
-	used.eraseDisk()
-	used.restart()
-	_, _ = io.Copy(io.Discard, busy.output)
-	v.expectOnce("cat /tmp/f", closedLogin)
-}
-
 func TestArchiveReplacesASuspendedSlotThatCannotBeRestored(t *testing.T) {
 	t.Parallel()
 	c, used, _ := startOnOneHost(t, lab.Options{CheapCounts: map[string]int{"ssh": 1}})
@@ -124,6 +107,19 @@ func TestArchiveReplacesASuspendedSlotThatCannotBeRestored(t *testing.T) {
 	v.expectOnce("cat /tmp/f", "kept")
 }
 
+func (c *cluster) waitForSplices(t *testing.T, expectedCount int) {
+	t.Helper()
+	testenv.WaitUntil(t, "the sessions are spliced", func() bool {
+		count := 0
+		for _, match := range regexp.MustCompile(`"id":"(\w+)"`).FindAllSubmatch(c.RunCLI(t, "sessions", "list", "--json"), -1) {
+			if strings.Contains(string(c.RunCLI(t, "sessions", "show", "--json", string(match[1]))), `"splice"`) {
+				count++
+			}
+		}
+		return count >= expectedCount
+	})
+}
+
 func TestSplicedVisitSurvivesTheLossOfItsHost(t *testing.T) {
 	t.Parallel()
 	testenv.RequireRoot(t)
@@ -131,10 +127,7 @@ func TestSplicedVisitSurvivesTheLossOfItsHost(t *testing.T) {
 	v := c.newVisitor(t, "modbus")
 	socket := v.dial(1)[0]
 	v.exchangeFrame(socket, escalatingRead)
-	testenv.WaitUntil(t, "the session is spliced", func() bool {
-		match := regexp.MustCompile(`"id":"(\w+)"`).FindSubmatch(c.RunCLI(t, "sessions", "list", "--json"))
-		return match != nil && strings.Contains(string(c.RunCLI(t, "sessions", "show", "--json", string(match[1]))), `"splice"`)
-	})
+	c.waitForSplices(t, 1)
 	spare.restart()
 	for _, value := range []string{"000b", "000c"} {
 		v.exchangeFrame(socket, "00010000000601060000"+value)

@@ -222,6 +222,13 @@ func (c *leasedConn) Retain() {
 	}
 }
 
+// RecordChanges implements link.RecordingConn.
+func (c *leasedConn) RecordChanges() {
+	if leg := c.GetLeg(); leg != nil {
+		leg.RecordChanges()
+	}
+}
+
 func (c *leasedConn) Close() error {
 	c.table.releaseLease(c.lease)
 	return nil

@@ -8,7 +8,7 @@ import (
 
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/link"
-	"decoysplice/internal/protocol"
+	"decoysplice/internal/node/decoyhost/changefeed"
 )
 
 // generationQueue holds the slots whose generation the agent has not been sent. It is safe for concurrent use.
@@ -71,9 +71,9 @@ func (s *suspendableSlot) getStoredGenerationLocked() uint64 {
 	return s.generation.Load()
 }
 
-// returningConn is a later session of a slot. It implements link.GenerationConn.
+// returningConn is a later session of a slot. It implements link.GenerationConn and link.RecordingConn.
 type returningConn struct {
-	protocol.Conn
+	*changefeed.Session
 	generation uint64
 }
 

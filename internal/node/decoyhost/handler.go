@@ -68,19 +68,28 @@ func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn
 	subject := cmp.Or[any](slot, conn)
 	conn = a.host.standIn.Wrap(conn, target.Decoy, binding, a.host.adapters[binding.Protocol])
 	conn = a.host.watchdog.watchSession(conn, target.Tier, subject, func(cause error) { a.abortHungSession(ctx, request, cause) })
-	if leased := a.findSlot(request.SlotID); leased != nil && !request.Returning {
-		conn = leasedConn{Conn: conn, host: a.host, slot: leased}
-	} else if leased != nil {
-		conn = returningConn{Conn: conn, generation: leased.advanceGeneration()}
+	leased := a.findSlot(request.SlotID)
+	if leased == nil {
+		return conn, nil
 	}
-	return conn, nil
+	recorded := leased.recordSession(conn, request, a.host.store != nil && !a.host.isWhole)
+	if request.Returning {
+		return returningConn{Session: recorded, generation: leased.advanceGeneration()}, nil
+	}
+	return leasedConn{Conn: recorded, host: a.host, slot: leased}, nil
 }
 
-// leasedConn is the first session of a slot. It implements link.LeasedConn.
+// leasedConn is the first session of a slot. It implements link.LeasedConn and link.RecordingConn.
 type leasedConn struct {
 	protocol.Conn
 	host *Host
 	slot *leasedSlot
+}
+
+func (c leasedConn) RecordChanges() {
+	if recording, ok := c.Conn.(link.RecordingConn); ok {
+		recording.RecordChanges()
+	}
 }
 
 func (c leasedConn) Claim() bool {

@@ -189,5 +189,6 @@ func (s *suspendableSlot) applyRecoveryLocked() {
 func (s *suspendableSlot) closeResidentLocked() error {
 	err := errors.Join(s.resident.Close(), s.record.Swap(nil).Close())
 	s.resident = nil
+	s.changes.DropResident()
 	return err
 }

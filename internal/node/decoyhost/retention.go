@@ -143,6 +143,7 @@ func (h *Host) retainOrphans(ctx context.Context, workers *sync.WaitGroup) {
 
 func (h *Host) retainInheritedSlot(slot *leasedSlot) {
 	slot.isSuspended.Store(true)
+	slot.changes.Inherit(slot.generation.Load())
 	h.retainSlot(slot)
 	slot.expiry = time.AfterFunc(slot.returnTTL, slot.release)
 	if slot.machine == nil { // its decoy has been removed

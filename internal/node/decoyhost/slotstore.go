@@ -158,16 +158,20 @@ func (s *slotStore) measureRemainingSize() (int64, error) {
 }
 
 func encodeArchive(output io.Writer, encoder *zstd.Encoder, header archiveHeader, write func(io.Writer) error) error {
+	encoder.Reset(output)
+	return cmp.Or(writeArchiveContent(encoder, header, write), encoder.Close())
+}
+
+func writeArchiveContent(output io.Writer, header archiveHeader, write func(io.Writer) error) error {
 	header.Version = archiveVersion
 	line, err := exactjson.Marshal(header)
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = output.Write(append(line, '\n'))
 	}
-	encoder.Reset(output)
-	if _, err = encoder.Write(append(line, '\n')); err == nil {
-		err = write(encoder)
+	if err == nil {
+		err = write(output)
 	}
-	return cmp.Or(err, encoder.Close())
+	return err
 }
 
 // limitedWriter must end with finishWriting.

@@ -23,7 +23,8 @@ func (a *agentHandler) openSnapshot(ctx context.Context, request link.OpenReques
 	if slot == nil || store == nil {
 		return nil, fmt.Errorf("slot %d does not exist, or cannot be saved", request.SlotID)
 	}
-	if !slot.snapshots.IsOpen(int(slot.useCount.Load())) { // A busy slot does not wait for an encoder.
+	isUrgent := request.IsUrgent && slot.changes.MayResume()
+	if !slot.snapshots.IsOpen(int(slot.useCount.Load()), isUrgent) { // A busy slot does not wait for an encoder.
 		return nil, link.ErrSlotInUse
 	}
 	endTurn, err := store.snapshotTurns.waitForTurn(ctx, slot.header.Binding.Source.Addr())
@@ -41,7 +42,7 @@ func (a *agentHandler) openSnapshot(ctx context.Context, request link.OpenReques
 	for {
 		conn := &snapshotConn{buffer: store.newSnapshotBuffer()}
 		err := encodeArchive(conn.buffer, encoder, slot.getHeader(), func(snapshot io.Writer) (err error) {
-			conn.generation, err = slot.writeSnapshot(snapshot)
+			conn.generation, conn.sequence, err = slot.writeSnapshot(snapshot, isUrgent)
 			return err
 		})
 		if err == nil {
@@ -54,34 +55,38 @@ func (a *agentHandler) openSnapshot(ctx context.Context, request link.OpenReques
 	}
 }
 
-// writeSnapshot fails unless the slot's sessions are idle, and as soon as one waits for it or has a message.
-func (s *suspendableSlot) writeSnapshot(output io.Writer) (generation uint64, err error) {
+// writeSnapshot fails unless the slot's gate is open, and as soon as a session waits to open or interrupts it.
+func (s *suspendableSlot) writeSnapshot(output io.Writer, isUrgent bool) (generation, sequence uint64, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), archiveTimeout)
 	defer cancel()
 	s.mutex.Lock()
 	generation = s.getStoredGenerationLocked()
 	if path := s.archivePath; s.resident == nil && path != "" {
+		sequence = s.changes.DropResident()
 		s.mutex.Unlock() // An archive never changes.
 		err = readArchive(path, func(header archiveHeader, archive *bufio.Reader) error {
 			return s.machine.ConvertArchive(ctx, header.Binding, archive, output)
 		})
 		s.noteConversionResult(path, err)
-		return generation, err
+		return generation, sequence, err
 	}
 	defer s.mutex.Unlock()
 	source, isSupported := s.resident.(decoy.SnapshotSlot)
 	if !isSupported {
-		return 0, net.ErrClosed
+		return 0, 0, net.ErrClosed
 	}
-	attempt, isBegun := s.snapshots.BeginSnapshot(int(s.useCount.Load()))
+	attempt, isBegun := s.snapshots.BeginSnapshot(int(s.useCount.Load()), isUrgent)
 	if !isBegun {
-		return 0, link.ErrSlotInUse
+		return 0, 0, link.ErrSlotInUse
 	}
 	defer attempt.End()
-	if err = source.WriteSnapshot(ctx, attempt.HasSession, yieldingWriter{output: output, slot: s, attempt: attempt}); attempt.IsInterrupted() {
+	sequence, err = s.changes.TakeSnapshot(attempt.HasSession, func() error {
+		return source.WriteSnapshot(ctx, attempt.HasSession, yieldingWriter{output: output, slot: s, attempt: attempt})
+	})
+	if err != nil && attempt.IsInterrupted() {
 		err = link.ErrSlotInUse
 	}
-	return generation, err
+	return generation, sequence, err
 }
 
 // lockUrgently takes the mutex, and makes a snapshot that holds it fail.
@@ -108,11 +113,16 @@ func (w yieldingWriter) Write(data []byte) (int, error) {
 type snapshotConn struct {
 	buffer *snapshotBuffer
 	// snapshot is nil after the last chunk.
-	snapshot   io.Reader
-	generation uint64
+	snapshot             io.Reader
+	generation, sequence uint64
+	hasSentSequence      bool
 }
 
 func (c *snapshotConn) Read() (protocol.Message, error) {
+	if !c.hasSentSequence {
+		c.hasSentSequence = true
+		return link.ChangeMessage{Sequence: c.sequence}.Encode(), nil
+	}
 	if c.snapshot == nil {
 		return protocol.Message{}, io.EOF
 	}

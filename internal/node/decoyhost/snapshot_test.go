@@ -88,6 +88,8 @@ func TestDamagedSnapshotRestoresNoSlot(t *testing.T) {
 	source, err := handler.Open(t.Context(), request)
 	testenv.RequireNoError(t, err)
 	defer source.Close()
+	_, err = source.Read() // its position
+	testenv.RequireNoError(t, err)
 	snapshot, err := io.ReadAll(&link.SnapshotReader{ReadChunk: source.Read})
 	testenv.RequireNoError(t, err)
 	altered := slices.Clone(snapshot)

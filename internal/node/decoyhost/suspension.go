@@ -15,6 +15,7 @@ import (
 	"decoysplice/internal/base/atomicfile"
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/full"
+	"decoysplice/internal/node/decoyhost/changefeed"
 	"decoysplice/internal/node/decoyhost/snapshotgate"
 	"decoysplice/internal/protocol"
 )
@@ -46,6 +47,7 @@ type suspendableSlot struct {
 	// useCount counts sessions and other calls. It rises only with the mutex held.
 	useCount  atomic.Int32
 	snapshots snapshotgate.Gate
+	changes   changefeed.Feed
 	// useTime is the Unix time in nanoseconds at which the latest use ended.
 	useTime     atomic.Int64
 	isSuspended atomic.Bool
@@ -175,14 +177,14 @@ type slotSession struct {
 
 func (c *slotSession) Read() (protocol.Message, error) {
 	output, err := c.Conn.Read()
-	if err == nil && c.gate.RecordOutput() {
-		output.Flags |= protocol.FollowsSnapshot
+	if err == nil {
+		c.gate.RecordMessage()
 	}
 	return output, err
 }
 
 func (c *slotSession) Write(inputs ...protocol.Message) error {
-	c.gate.RecordInput()
+	c.gate.RecordMessage()
 	return c.Conn.Write(inputs...)
 }
 

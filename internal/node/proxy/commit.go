@@ -224,6 +224,9 @@ func (r *relay) commitIfDueLocked() {
 	if r.closeReason != "" || r.machine.IsClosed() {
 		r.endReplicationLocked()
 	}
+	if r.promotionEpoch != 0 && failpoint.IsSet("withhold-promotion", r.server.node.Name) {
+		return
+	}
 	needsCheckpoint := r.needsCheckpointLocked() && !k.isOverdue
 	isAtRest := !k.isReaderActive.Load() && r.outbox.isEmpty() && r.owner.phase == ownerRunning
 	if !isDue && (k.hasCheckpoint || !needsCheckpoint) || needsCheckpoint && !isAtRest || !r.canBeginCommitLocked() || r.owner.phase == ownerInDoubt && k.session != nil {

@@ -13,6 +13,7 @@ import (
 	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/smtp"
 	"decoysplice/internal/session"
+	"decoysplice/internal/visit"
 )
 
 // effects implements session.Effects. The relay's mutex is held in every call.
@@ -67,7 +68,9 @@ func (e *effects) CloseLeg(id session.LegID) {
 	failpoint.Trace("effects", e.server.node.Name, e, "close")
 	l := e.legs[id]
 	delete(e.legs, id)
-	l.cancelOpen()
+	if l.cancelOpen(); l.changes.slot != (visit.Slot{}) {
+		e.visit.member.SendChanges()
+	}
 	switch r := (*relay)(e); {
 	case l.lease == nil:
 	case len(l.withheld) > 0 && l.outbox.isEmpty() && (r.closeReason != "" || r.machine.IsClosed()):

@@ -62,8 +62,8 @@ func TestHandoffWaitsForOneRoundOfItsVisitsOwners(t *testing.T) {
 	a.sendCommand("trigger")
 	testenv.WaitUntil(t, "the trigger is answered", func() bool { return len(a.outputs) > 0 })
 	a.expectReply("2 full")
-	if status := r.visit.member.GetStatus(); status.IsPending || !status.HasSlot() || !status.IsDirty() {
-		t.Errorf("the visit has the status %+v after the reply, expected a committed, dirty slot", status)
+	if status := r.visit.member.GetStatus(); status.IsPending || !status.HasSlot() || !status.HasArchive() || status.IsDirty() {
+		t.Errorf("the visit has the status %+v after the reply, expected a committed slot with its base", status)
 	}
 	a.endSession()
 }

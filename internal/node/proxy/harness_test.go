@@ -27,6 +27,7 @@ import (
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/link"
 	"decoysplice/internal/node/agent"
+	"decoysplice/internal/node/decoyhost/changefeed"
 	"decoysplice/internal/node/proxy/pool"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
@@ -64,7 +65,21 @@ func (h *testHost) Open(_ context.Context, request link.OpenRequest) (protocol.C
 	h.openCount.Add(1)
 	opened := &testDecoy{host: h, name: request.Decoy}
 	opened.Conn = decoy.NewConn(opened, protocol.EndMarker(0))
-	return opened, nil
+	if !strings.HasPrefix(request.Decoy, "full") {
+		return opened, nil
+	}
+	source := changefeed.Source{Slot: opened, Encode: func(record []byte, _ bool) ([]byte, error) { return record, nil }}
+	return new(changefeed.Feed).OpenSession(opened, source, 0), nil
+}
+
+// TakeRecord reports a slot in which no command writes.
+func (d *testDecoy) TakeRecord(_ context.Context, record io.Writer) (decoy.RecordKind, error) {
+	if d.hasBaseline {
+		return decoy.RecordNone, nil
+	}
+	d.hasBaseline = true
+	_, err := io.WriteString(record, d.name)
+	return decoy.RecordBase, err
 }
 
 type testDecoy struct {
@@ -72,6 +87,7 @@ type testDecoy struct {
 	host         *testHost
 	name         string
 	commandCount int
+	hasBaseline  bool
 	closeOnce    sync.Once
 }
 

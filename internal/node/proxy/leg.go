@@ -11,8 +11,8 @@ import (
 	"decoysplice/internal/session"
 )
 
-// outputBatchLimit bounds the outputs that one step of the machine takes.
-const outputBatchLimit = 8
+// outputBatchLimit bounds the outputs that one step of the machine takes. changeBatchLimit replaces it for those that share a commit.
+const outputBatchLimit, changeBatchLimit = 8, 256
 
 // leg is one decoy connection. It is guarded by the relay's mutex.
 type leg struct {
@@ -36,6 +36,7 @@ type leg struct {
 	withheldSize int
 	// lastOutput is the latest output with data. Only the packet splice needs it.
 	lastOutput protocol.Message
+	changes    legChanges
 }
 
 // openLeg opens l and starts to read from it.
@@ -92,6 +93,9 @@ func (r *relay) readLeg(ctx context.Context, l *leg) {
 	var buffer [outputBatchLimit]protocol.Message
 	for {
 		outputs, err := r.readOutputs(ctx, l, buffer[:0])
+		if changeErr := r.commitChanges(ctx, l, outputs); changeErr != nil {
+			outputs, err = nil, changeErr
+		}
 		isDrained, mustWrite := r.submitOutputs(l, outputs, err == nil)
 		if mustWrite {
 			r.writeOutbox(&r.outbox)
@@ -105,18 +109,23 @@ func (r *relay) readLeg(ctx context.Context, l *leg) {
 	}
 }
 
-// readOutputs appends the outputs that have arrived, up to the capacity of outputs.
+// readOutputs appends the outputs that have arrived, up to a limit.
 func (r *relay) readOutputs(ctx context.Context, l *leg, outputs []protocol.Message) ([]protocol.Message, error) {
 	err := r.socket.log.WaitOutputCapacity(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for len(outputs) == 0 || len(outputs) < cap(outputs) && l.lease.HasBufferedMessage() {
+	for limit, size := outputBatchLimit, 0; len(outputs) == 0 || len(outputs) < limit && l.lease.HasBufferedMessage(); {
 		output, err := l.lease.Read()
 		if err != nil {
 			return outputs, err
 		}
-		outputs = append(outputs, output)
+		if outputs, size = append(outputs, output), size+output.Size(); size >= 2*protocol.MaxDataSize {
+			break
+		}
+		if link.IsChangeMessage(output) {
+			limit = changeBatchLimit
+		}
 	}
 	return outputs, nil
 }
@@ -146,6 +155,7 @@ func (r *relay) attachLease(l *leg, lease *pool.Lease) bool {
 func (r *relay) installLeaseLocked(l *leg, lease *pool.Lease) {
 	l.lease = lease
 	lease.KeepOutputFrom(l.outputCount)
+	r.initializeChangesLocked(l)
 	// A failed write is reported by Read, after the output that preceded it.
 	r.initializeOutbox(&l.outbox, payloadConn{lease, r.connection}, func(size int, _ error) {
 		r.unwrittenInputSize -= size
@@ -187,13 +197,17 @@ func (r *relay) submitOutputs(l *leg, outputs []protocol.Message, isOpen bool) (
 }
 
 func (r *relay) handleOutputLocked(now time.Duration, l *leg, output protocol.Message) {
-	if l.outputCount++; r.server.splicer != nil && len(output.Data) > 0 {
-		l.lastOutput = output
-	}
-	if l.isCommitted {
+	if l.outputCount++; l.isCommitted {
 		if r.commits.outputSize += output.Size(); r.commits.outputSize > uncommittedOutputLimit {
 			r.socket.queue.isCommitDue.Store(true)
 		}
+	}
+	if link.IsChangeMessage(output) {
+		l.countChangeLocked(output)
+		return
+	}
+	if r.server.splicer != nil && len(output.Data) > 0 {
+		l.lastOutput = output
 	}
 	r.machine.HandleOutput(now, l.id, output)
 }

@@ -52,6 +52,7 @@ type legPosition struct {
 	// retained ends at inputCount, and may not have reached the decoy.
 	inputCount int
 	retained   []protocol.Message
+	change     changePosition
 }
 
 func (r *relay) isPrimaryLocked(l *leg) bool {
@@ -89,6 +90,9 @@ func (r *relay) sendInputLocked(l *leg, input protocol.Message) {
 }
 
 func (r *relay) writeInputLocked(l *leg, input protocol.Message) {
+	if l.changes.slot != (visit.Slot{}) && input.Kind != protocol.KindCredit && r.needsCopyLocked() {
+		l.changes.appender.RecordInput()
+	}
 	if l.outbox.isEmpty() && !needsPayload(input) && l.lease.TryWrite(input) {
 		r.sentInputs = append(r.sentInputs, sentInput{l.id, input.Size()})
 	} else {
@@ -179,7 +183,7 @@ func (r *relay) saveLegsLocked() (saved []savedLeg, _ error) {
 			l.discardReadInputs()
 			next.position = &legPosition{
 				request: l.request, token: pool.Token{Decoy: l.lease.Decoy()}, inputCount: l.inputCount, retained: l.retained,
-				awaitsClaim: l.awaitsClaim, isIrreplaceable: r.isIrreplaceableLocked(l),
+				awaitsClaim: l.awaitsClaim, isIrreplaceable: r.isIrreplaceableLocked(l), change: l.changes.counted,
 			}
 			next.position.request.Binding = protocol.Binding{IsReplacement: l.request.Binding.IsReplacement}
 			next.position.token.OutputCount, next.position.token.IsClaimed, next.position.token.IsRetained = l.outputCount, l.lease.IsClaimed(), l.isRetained
@@ -247,7 +251,7 @@ func (r *relay) installLegLocked(resumed resumedLeg) {
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &leg{
 		id: resumed.id, cancelOpen: cancel, request: position.request, isRetained: position.token.IsRetained, isCommitted: true,
-		outputCount: position.token.OutputCount, inputCount: position.inputCount, retained: position.retained,
+		outputCount: position.token.OutputCount, inputCount: position.inputCount, retained: position.retained, changes: legChanges{counted: position.change},
 	}
 	r.legs[l.id] = l
 	r.installLeaseLocked(l, resumed.lease)

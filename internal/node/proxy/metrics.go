@@ -9,6 +9,7 @@ import (
 
 	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/dataplane/steer"
+	"decoysplice/internal/node/proxy/slotarchive"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 )
@@ -16,7 +17,7 @@ import (
 // metrics counts the events of all sessions of a proxy.
 type metrics struct {
 	sessions, rejections, handoffs, aborts, commits, votes monitor.CounterSet
-	archives                                               monitor.CounterSet
+	archives, fallbacks                                    monitor.CounterSet
 	handoffStall, captureWait                              prometheus.Observer
 	fastHandoffs, departures, droppedProbes                prometheus.Counter
 }
@@ -32,6 +33,7 @@ func (s *server) registerMetrics(m *monitor.Monitor) {
 		commits:       m.NewCounterSet("commits_total", "Changes of a session's primary decoy.", "cause", event.CauseHandoff, event.CauseVote, event.CauseFailover),
 		votes:         m.NewCounterSet("votes_total", "Multicast exchanges.", "outcome", "clean", "fallback"),
 		archives:      m.NewCounterSet("slot_archives_total", "Archives of departed visits' slots.", "outcome", "saved", "failed", "restored"),
+		fallbacks:     m.NewCounterSet("slot_fallbacks_total", "Times that a slot's writes were confirmed with one copy, until its next archive.", "cause", slotarchive.FallbackCauses...),
 		droppedProbes: m.NewCounter("probes_dropped_total", "Raw connections beyond the limits for scans, which are not logged."),
 		fastHandoffs:  m.NewCounter("handoffs_within_20ms_total", "Escalations that committed within 20 ms."),
 		departures:    m.NewCounter("handoff_departures_total", "Sessions that ended within 2 s of the first outcome of their escalation."),

@@ -183,7 +183,7 @@ func (r *relay) forwardPackets(joined *splice.Splice, detachment *link.Detachmen
 	r.splice.joined.Store(joined)
 	r.Record(event.Splice{})
 	r.socket.log.StartFlush()
-	detachment.Start(r.admitSplicedOutput)
+	r.startDetachment(detachment)
 	return joined.Forward(ctx)
 }
 

@@ -54,15 +54,16 @@ type visitState struct {
 	isSlotPending bool
 	// mayHaveWritten is set if a full machine may answer an input that is not read-only.
 	mayHaveWritten bool
-	// isDirty is set once this proxy has called visit.Member.MarkDirty for slot, until an output follows a snapshot.
+	// isDirty is set once this proxy has called visit.Member.MarkDirty for slot, whose host numbers no changes.
 	isDirty bool
 	// isPrepared is set once this proxy has called visit.Member.PrepareChange for a handoff.
 	isPrepared bool
 	// hasLapsed is set if the session may have run a command without knowing the visit's state.
 	hasLapsed bool
 	renewer   slotRenewer
-	// checkedArchive is the latest archive after which the session has checked that it may still fail over.
-	checkedArchive visit.Blob
+	// failoverCheckTime is how long the session's latest check took of whether it may still fail over.
+	failoverCheckTime        time.Duration
+	isFailoverCheckScheduled bool
 	// followedSlot is the latest slot of which the machine was told. nextLegSlot is where its next full leg opens.
 	followedSlot, nextLegSlot visit.Slot
 	// lease is that of the first leg, if the session starts in the visit's slot. It is immutable.
@@ -157,7 +158,8 @@ func (c *connection) enterVisit() error {
 			c.visit.hasToken = true
 			return nil
 		}
-		c.visit.lease, err = c.openInSlot(state, pool.Request{Detachable: c.isDetachable()}, 0)
+		request := pool.Request{Detachable: c.isDetachable(), RecordsChanges: true, ChangeSequence: state.GetChangeSequence(state.Slot)}
+		c.visit.lease, err = c.openInSlot(state, request, 0)
 		if err == nil {
 			c.visit.slot = state.Slot
 			c.visit.member.KeepVisit()
@@ -252,6 +254,7 @@ func (r *relay) constrainLegLocked(l *leg) {
 	switch v, status := &r.visit, r.visit.member.GetStatus(); {
 	case request.Tier == protocol.Full:
 		if request.Slot, v.nextLegSlot = v.nextLegSlot, (visit.Slot{}); request.Slot != (visit.Slot{}) {
+			request.RecordsChanges, request.ChangeSequence = true, status.GetChangeSequence(request.Slot)
 			v.member.MarkShared(request.Slot)
 		} else if status.Pin.HasOtherWriter(r.binding.SessionID) && r.machine != nil {
 			l.excerptVersion = r.machine.GetLogVersion()

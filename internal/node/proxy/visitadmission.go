@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"decoysplice/internal/base/failpoint"
+	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/session"
 	"decoysplice/internal/visit"
@@ -17,15 +17,24 @@ func (e *effects) RetainLeg(id session.LegID) {
 		l.lease.Retain()
 		l.isRetained = true
 		v.slot, v.isSlotPending = visit.Slot{Decoy: l.lease.Decoy(), SessionID: e.binding.SessionID, Leg: int(id)}, true
-		if r.countsAsWrittenLocked() {
+		switch {
+		case !r.countsAsWrittenLocked():
+			v.member.SetSlot(v.slot, e.machine.GetLogVersion())
+		case l.changes.appender != nil:
+			v.member.SetRecordedSlot(v.slot, e.machine.GetLogVersion())
+		default:
 			v.member.SetDirtySlot(v.slot, e.machine.GetLogVersion())
 			v.isDirty = true
-		} else {
-			v.member.SetSlot(v.slot, e.machine.GetLogVersion())
 		}
 	}
-	r.markDirtyLocked()
-	failpoint.Reach("after-retain", e.server.node.Name)
+	if l.changes.appender != nil {
+		l.changes.slot = v.slot
+		if l.requestChanges(); r.needsCopyLocked() {
+			r.startCommitLocked(l)
+		}
+	} else if r.needsCopyLocked() {
+		r.markDirtyLocked()
+	}
 }
 
 // AdmitOutput implements session.Visit.
@@ -45,9 +54,13 @@ func (e *effects) AdmitOutput() bool {
 		return false
 	}
 	v.hasLapsed, v.isSlotPending = false, false
-	if !isFull || !r.markDirtyLocked() {
+	if !isFull || !r.needsCopyLocked() {
 		return true
 	}
+	if id, found := r.machine.GetPrimary(); found && r.legs[id].changes.appender != nil {
+		return r.admitChangesLocked(r.legs[id], status)
+	}
+	r.markDirtyLocked()
 	status = v.member.GetStatus()
 	isRecorded := status.Slot == v.slot && status.HasWriter(r.binding.SessionID)
 	if !isRecorded && !status.IsPending {
@@ -58,7 +71,7 @@ func (e *effects) AdmitOutput() bool {
 
 // announceWriteLocked precedes each input of the machine. An emulator's deltas
 // report its writes, so its inputs count only if a full machine may answer them. Only an output
-// marks the visit, since an input that a lost host never answers must not outdate the archive.
+// changes the visit, since an input that a lost host never answers must not outdate its copy.
 func (r *relay) announceWriteLocked(input protocol.Message) {
 	if !r.sharesMachine() {
 		return
@@ -70,39 +83,53 @@ func (r *relay) announceWriteLocked(input protocol.Message) {
 	v.mayHaveWritten = v.mayHaveWritten || !r.isReadOnly(input)
 }
 
-// admitSplicedOutput is AdmitOutput for an output that waits at the slot's agent. It blocks.
-func (r *relay) admitSplicedOutput(followsSnapshot bool) bool {
-	if !r.sharesMachine() {
-		return true
-	}
-	defer r.recoverPanic()
+// startDetachment lets the slot's agent answer, after AdmitOutput for each output that needs that.
+func (r *relay) startDetachment(detachment *link.Detachment) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	// The proxy does not see the inputs that follow a packet splice.
-	r.visit.mayHaveWritten, r.visit.isDirty = true, r.visit.isDirty && !followsSnapshot
+	var changes legChanges
+	var handleChange func(link.ChangeMessage)
+	if id, found := r.machine.GetPrimary(); found && r.legs[id] != nil && r.legs[id].changes.appender != nil {
+		changes = r.legs[id].changes
+		handleChange = changes.appender.AddChange
+	}
+	detachment.Start(func() bool { return !r.sharesMachine() || r.admitSplicedOutput(changes) }, handleChange)
+}
+
+// admitSplicedOutput blocks. The proxy does not see the inputs that follow a packet splice, so any may have written.
+func (r *relay) admitSplicedOutput(changes legChanges) bool {
+	defer r.recoverPanic()
+	if changes.appender != nil {
+		changes.appender.RecordInput()
+		_ = changes.appender.Commit(r.visit.ctx, changes.slot) // admitChangesLocked sees a failure.
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.visit.mayHaveWritten = true
 	for r.closeReason == "" && !(*effects)(r).AdmitOutput() {
 		r.progress.Wait()
 	}
 	return r.closeReason == ""
 }
 
-// countsAsWrittenLocked reports whether the session's slot may have a write. The text of an input cannot show
-// what an attacker's code does. Only a controller's function codes and a generic protocol's read_only are exact.
-func (r *relay) countsAsWrittenLocked() bool {
-	hasKnownReaders := r.getDescriptor().RunsNoAttackerCode || r.settings.readOnlyPatterns[r.binding.Protocol] != nil
-	return !hasKnownReaders || r.visit.mayHaveWritten
+// hasKnownReaders reports whether an input shows that it writes nothing. Its text cannot show what an
+// attacker's code does. Only a controller's function codes and a generic protocol's read_only are exact.
+func (c *connection) hasKnownReaders() bool {
+	return c.getDescriptor().RunsNoAttackerCode || c.settings.readOnlyPatterns[c.binding.Protocol] != nil
 }
 
-// markDirtyLocked reports whether the full primary's outputs need a dirty visit, and asks the owners for that.
-// Even a reader does once the slot has been written, since it may see a later write of a background job.
-func (r *relay) markDirtyLocked() (isNeeded bool) {
+// countsAsWrittenLocked reports whether the session's slot may have a write.
+func (r *relay) countsAsWrittenLocked() bool { return !r.hasKnownReaders() || r.visit.mayHaveWritten }
+
+// needsCopyLocked reports whether the full primary's outputs need a copy of its writes, or a dirty visit.
+// Even a reader's do once the slot has been written, since it may see a later write of a background job.
+func (r *relay) needsCopyLocked() bool {
+	return r.countsAsWrittenLocked() || r.visit.isDirty || r.visit.member.GetStatus().IsWritten()
+}
+
+// markDirtyLocked is for a slot whose host numbers no changes.
+func (r *relay) markDirtyLocked() {
 	v, status := &r.visit, r.visit.member.GetStatus()
-	if id, found := r.machine.GetPrimary(); found && r.legs[id].lease != nil && r.legs[id].lease.TakeSnapshotNotice() {
-		v.isDirty = false
-	}
-	if !r.countsAsWrittenLocked() && !v.isDirty && !status.IsDirty() && !status.HasArchive() {
-		return false
-	}
 	if status.Slot != v.slot && status.MissingSlot == v.slot && !status.IsPending {
 		v.member.RestoreSlot(v.slot)
 		status = v.member.GetStatus()
@@ -111,7 +138,6 @@ func (r *relay) markDirtyLocked() (isNeeded bool) {
 		v.member.MarkDirty(v.slot)
 		v.isDirty = true
 	}
-	return true
 }
 
 // isOutdatedLocked reports whether the primary lacks a write of another connection that no delta describes.

@@ -38,6 +38,7 @@ func (c *connection) renewSlots(member *visit.Member) {
 	renewals := time.NewTicker(c.getRenewalInterval())
 	defer renewals.Stop()
 	var previous visit.State
+	isWritten := func(state visit.State) bool { return state.IsWritten() || !c.hasKnownReaders() } // Its base may be under way.
 	for isMember := true; isMember; {
 		isDue := true
 		select {
@@ -48,12 +49,12 @@ func (c *connection) renewSlots(member *visit.Member) {
 			isMember = false
 		}
 		status := member.GetStatus()
-		if !status.HasSlot() || status.IsFenced || !isDue && (status.IsPending || status.Slot == previous.Slot && status.IsWritten() == previous.IsWritten()) {
+		if !status.HasSlot() || status.IsFenced || !isDue && (status.IsPending || status.Slot == previous.Slot && isWritten(status.State) == isWritten(previous)) {
 			continue
 		}
 		renewals.Reset(c.getRenewalInterval())
 		action := link.SlotRenewUnwritten
-		if status.IsWritten() {
+		if isWritten(status.State) {
 			action = link.SlotRenew
 		}
 		switch err := c.changeSlot(member, status.Slot, action); {

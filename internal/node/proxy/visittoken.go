@@ -31,10 +31,8 @@ func (c *connection) handleVisitChange() {
 // followVisitLocked tells the machine about the visit's slot and its other writers.
 func (r *relay) followVisitLocked(now time.Duration) {
 	v, status, isCheap := &r.visit, r.visit.member.GetStatus(), r.machine.GetTier() == protocol.Cheap
-	if !isCheap && status.SoleWriter == r.binding.SessionID && !status.IsShared && status.Archive != v.checkedArchive {
-		if v.checkedArchive = status.Archive; !r.machine.MayFailOver() {
-			v.member.MarkShared(v.slot) // Logins then wait for no failover.
-		}
+	if !isCheap {
+		r.scheduleFailoverCheckLocked(status)
 	}
 	if !isCheap && !status.CanPublish(r.binding.SessionID) {
 		r.machine.MarkShared()
@@ -73,6 +71,9 @@ func (r *relay) advanceVisitLocked() {
 			v.isPrepared = true
 			v.member.PrepareChange()
 		}
+	}
+	if r.closeReason == "" {
+		r.requestTriggerChangesLocked()
 	}
 }
 

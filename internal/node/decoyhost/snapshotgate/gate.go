@@ -1,7 +1,6 @@
 // Package snapshotgate lets a host take a slot's snapshot beside the slot's sessions.
 //
-// An output that follows the start of a snapshot may show a write that the snapshot lacks. Each session's first such
-// output gets protocol.FollowsSnapshot, and its proxy makes the visit dirty again before it delivers that.
+// A snapshot freezes the slot, so it waits until the sessions are idle, and yields to their next message. An urgent one does neither.
 package snapshotgate
 
 import (
@@ -20,10 +19,10 @@ const (
 
 // Gate belongs to one slot. It is safe for concurrent use, and the zero value is ready.
 type Gate struct {
-	mutex                       sync.Mutex
-	sessionCount                int
-	messageCount, snapshotCount uint64
-	messageTime                 time.Time
+	mutex        sync.Mutex
+	sessionCount int
+	messageCount uint64
+	messageTime  time.Time
 	// budgetTime is when the budget will be full again.
 	budgetTime time.Time
 }
@@ -31,9 +30,8 @@ type Gate struct {
 // Session is an open session of the slot.
 type Session struct {
 	gate *Gate
-	// The gate's mutex guards the rest.
-	snapshotCount uint64
-	isClosed      bool
+	// The gate's mutex guards isClosed.
+	isClosed bool
 }
 
 // OpenSession counts a session until its Close.
@@ -42,25 +40,16 @@ func (g *Gate) OpenSession() *Session {
 	defer g.mutex.Unlock()
 	g.sessionCount++
 	g.recordMessageLocked()
-	return &Session{gate: g, snapshotCount: g.snapshotCount}
+	return &Session{gate: g}
 }
 
 func (g *Gate) recordMessageLocked() { g.messageCount, g.messageTime = g.messageCount+1, time.Now() }
 
-// RecordInput precedes each write to the slot.
-func (s *Session) RecordInput() {
+// RecordMessage precedes each write to the slot, and follows each read from it.
+func (s *Session) RecordMessage() {
 	s.gate.mutex.Lock()
 	defer s.gate.mutex.Unlock()
 	s.gate.recordMessageLocked()
-}
-
-// RecordOutput follows each read from the slot.
-func (s *Session) RecordOutput() (followsSnapshot bool) {
-	s.gate.mutex.Lock()
-	defer s.gate.mutex.Unlock()
-	s.gate.recordMessageLocked()
-	followsSnapshot, s.snapshotCount = s.snapshotCount != s.gate.snapshotCount, s.gate.snapshotCount
-	return followsSnapshot
 }
 
 // Close may be called again.
@@ -77,44 +66,52 @@ func (s *Session) Close() (wasOpen bool) {
 }
 
 // IsOpen reports whether a snapshot may begin. useCount counts the slot's sessions and its other users.
-func (g *Gate) IsOpen(useCount int) bool {
+func (g *Gate) IsOpen(useCount int, isUrgent bool) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.isOpenLocked(useCount)
+	return g.isOpenLocked(useCount, isUrgent)
 }
 
-func (g *Gate) isOpenLocked(useCount int) bool {
-	if useCount > g.sessionCount {
+// isOpenLocked gives snapshots beside busy sessions no freezeBurst.
+func (g *Gate) isOpenLocked(useCount int, isUrgent bool) bool {
+	switch {
+	case useCount > g.sessionCount:
 		return false
+	case g.isBusyLocked():
+		return isUrgent && time.Until(g.budgetTime) <= 0
 	}
-	return g.sessionCount == 0 || time.Since(g.messageTime) >= link.SessionIdleTime && time.Until(g.budgetTime) < freezeDivisor*freezeBurst
+	return g.sessionCount == 0 || time.Until(g.budgetTime) < freezeDivisor*freezeBurst
+}
+
+func (g *Gate) isBusyLocked() bool {
+	return g.sessionCount > 0 && time.Since(g.messageTime) < link.SessionIdleTime
 }
 
 // Snapshot is one attempt.
 type Snapshot struct {
 	// HasSession is set if the slot had a session at the start.
 	HasSession   bool
+	isForced     bool
 	gate         *Gate
 	startTime    time.Time
 	messageCount uint64
 }
 
 // BeginSnapshot fails unless IsOpen. It must precede any flush, and no session may open until Snapshot.End.
-func (g *Gate) BeginSnapshot(useCount int) (_ Snapshot, isBegun bool) {
+func (g *Gate) BeginSnapshot(useCount int, isUrgent bool) (_ Snapshot, isBegun bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if !g.isOpenLocked(useCount) {
+	if !g.isOpenLocked(useCount, isUrgent) {
 		return Snapshot{}, false
 	}
-	g.snapshotCount++
-	return Snapshot{HasSession: g.sessionCount > 0, gate: g, startTime: time.Now(), messageCount: g.messageCount}, true
+	return Snapshot{HasSession: g.sessionCount > 0, isForced: g.isBusyLocked(), gate: g, startTime: time.Now(), messageCount: g.messageCount}, true
 }
 
-// IsInterrupted reports whether a session has had a message since the start. The snapshot should then yield to it.
+// IsInterrupted reports whether a session has ended its idle time since the start. The snapshot should then yield to it.
 func (s Snapshot) IsInterrupted() bool {
 	s.gate.mutex.Lock()
 	defer s.gate.mutex.Unlock()
-	return s.gate.messageCount != s.messageCount
+	return !s.isForced && s.gate.messageCount != s.messageCount
 }
 
 // End charges the attempt to the budget, whatever its result.

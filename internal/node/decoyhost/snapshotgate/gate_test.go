@@ -8,12 +8,12 @@ import (
 	"decoysplice/internal/link"
 )
 
-func TestSnapshotNeedsIdleSessionsAndFlagsTheirNextOutputs(t *testing.T) {
+func TestSnapshotNeedsIdleSessionsAndYieldsToThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var gate Gate
 		expectOpen := func(useCount int, expected bool) {
 			t.Helper()
-			if gate.IsOpen(useCount) != expected {
+			if gate.IsOpen(useCount, false) != expected {
 				t.Fatalf("IsOpen(%d) is %t", useCount, !expected)
 			}
 		}
@@ -21,9 +21,10 @@ func TestSnapshotNeedsIdleSessionsAndFlagsTheirNextOutputs(t *testing.T) {
 		expectOpen(2, false)
 		time.Sleep(link.SessionIdleTime)
 		expectOpen(3, false)
-		attempt, isBegun := gate.BeginSnapshot(2)
-		if !isBegun || attempt.IsInterrupted() || !first.RecordOutput() || !attempt.IsInterrupted() || first.RecordOutput() || !second.RecordOutput() {
-			t.Fatal("expected one flag for each session, and the interruption of the snapshot")
+		attempt, isBegun := gate.BeginSnapshot(2, false)
+		wasInterrupted := attempt.IsInterrupted()
+		if first.RecordMessage(); !isBegun || wasInterrupted || !attempt.IsInterrupted() {
+			t.Fatal("expected a snapshot that only the message interrupts")
 		}
 		attempt.End()
 		expectOpen(2, false)
@@ -40,7 +41,7 @@ func TestRetriesFreezeAConnectedSlotForABoundedTime(t *testing.T) {
 		session := gate.OpenSession()
 		var frozenDuration time.Duration
 		for startTime := time.Now(); time.Since(startTime) < testDuration; time.Sleep(time.Second) {
-			if attempt, isBegun := gate.BeginSnapshot(1); isBegun {
+			if attempt, isBegun := gate.BeginSnapshot(1, false); isBegun {
 				time.Sleep(attemptDuration)
 				attempt.End()
 				frozenDuration += attemptDuration
@@ -51,8 +52,31 @@ func TestRetriesFreezeAConnectedSlotForABoundedTime(t *testing.T) {
 		if share := testDuration / freezeDivisor; frozenDuration > share+2*freezeBurst || frozenDuration < share/2 {
 			t.Errorf("the slot was frozen for %s, expected about %s", frozenDuration, share)
 		}
-		if session.Close(); !gate.IsOpen(0) {
+		if session.Close(); !gate.IsOpen(0, false) {
 			t.Error("the budget delays the snapshot of a departed visit")
+		}
+	})
+}
+
+func TestUrgentSnapshotsTakeATwentiethOfABusySlotsTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const attemptDuration, testDuration = 200 * time.Millisecond, time.Minute
+		var gate Gate
+		session := gate.OpenSession()
+		var frozenDuration time.Duration
+		for startTime := time.Now(); time.Since(startTime) < testDuration; time.Sleep(100 * time.Millisecond) {
+			session.RecordMessage()
+			if attempt, isBegun := gate.BeginSnapshot(1, true); isBegun {
+				time.Sleep(attemptDuration)
+				if session.RecordMessage(); attempt.IsInterrupted() {
+					t.Fatal("a message has interrupted an urgent snapshot")
+				}
+				attempt.End()
+				frozenDuration += attemptDuration
+			}
+		}
+		if share := testDuration / freezeDivisor; frozenDuration > share+attemptDuration || frozenDuration < share/2 {
+			t.Errorf("the slot was frozen for %s, expected about %s", frozenDuration, share)
 		}
 	})
 }

@@ -16,15 +16,15 @@ func (p *Pool) openForJob(ctx context.Context, job link.ArchiveJob, request link
 	return p.openOnSlotAgent(ctx, request)
 }
 
-// OpenSnapshot streams the present state of the slot of job until ctx ends. It also returns the slot's generation.
-func (p *Pool) OpenSnapshot(ctx context.Context, job link.ArchiveJob, minGeneration uint64) (_ io.Reader, generation uint64, _ error) {
-	request := link.OpenRequest{Transfer: link.TransferSnapshot, Returning: true, MinGeneration: minGeneration}
+// OpenSnapshot streams the present state of the slot of job until ctx ends. isUrgent and minGeneration are as in link.OpenRequest.
+func (p *Pool) OpenSnapshot(ctx context.Context, job link.ArchiveJob, minGeneration uint64, isUrgent bool) (link.Snapshot, error) {
+	request := link.OpenRequest{Transfer: link.TransferSnapshot, Returning: true, MinGeneration: minGeneration, IsUrgent: isUrgent}
 	leg, err := p.openForJob(ctx, job, request)
 	if err != nil {
-		return nil, 0, err
+		return link.Snapshot{}, err
 	}
 	context.AfterFunc(ctx, func() { leg.Close() })
-	return &link.SnapshotReader{ReadChunk: leg.Read}, leg.GetSlotGeneration(), nil
+	return link.ReceiveSnapshot(leg)
 }
 
 // ReportArchive tells the slot's agent the result of job. A report may be lost.

@@ -22,15 +22,14 @@ type Lease struct {
 	recordFailure   func()
 	// requestIndex orders the leases of a host by their latest request.
 	requestIndex atomic.Uint64
-	// followsSnapshot is set from an output with protocol.FollowsSnapshot until TakeSnapshotNotice.
-	followsSnapshot atomic.Bool
+	isExternal   bool
 }
 
 // newLeaseLocked returns a lease that has no leg yet.
 func (p *Pool) newLeaseLocked(sessionID string, target *member) *Lease {
 	target.openCount++
 	p.placements[sessionID] = append(p.placements[sessionID], target.Name)
-	return &Lease{decoyName: target.Name, tier: target.Tier, health: target.host.health, removePlacement: sync.OnceFunc(func() {
+	return &Lease{decoyName: target.Name, tier: target.Tier, isExternal: target.host.External != nil, health: target.host.health, removePlacement: sync.OnceFunc(func() {
 		p.removePlacement(sessionID, target.Name)
 	}), recordFailure: func() { p.recordFailure(sessionID, target.Name) }}
 }
@@ -54,15 +53,11 @@ func (l *Lease) Read() (protocol.Message, error) {
 	} else if isFailure(err) {
 		l.recordFailure()
 	}
-	if message.Has(protocol.FollowsSnapshot) {
-		message.Flags &^= protocol.FollowsSnapshot
-		l.followsSnapshot.Store(true)
-	}
 	return message, err
 }
 
-// TakeSnapshotNotice reports whether Read has, since the previous call, returned an output that follows a snapshot of the slot.
-func (l *Lease) TakeSnapshotNotice() bool { return l.followsSnapshot.Swap(false) }
+// NumbersChanges reports whether the decoy answers RecordChanges, as a bundled full machine does.
+func (l *Lease) NumbersChanges() bool { return l.tier == protocol.Full && !l.isExternal }
 
 // Write sends messages to the decoy. Each takes effect at most once.
 func (l *Lease) Write(messages ...protocol.Message) error {

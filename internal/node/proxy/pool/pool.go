@@ -52,6 +52,9 @@ type Request struct {
 	GetMinGeneration func() uint64
 	// AccountQuery is as in link.OpenRequest.
 	AccountQuery *protocol.AccountQuery
+	// RecordsChanges and ChangeSequence are as in link.OpenRequest.
+	RecordsChanges bool
+	ChangeSequence uint64
 	// HasWrites is set if Slot has a visit's writes.
 	HasWrites bool
 	// PrefersWholeVM chooses a slot only if no whole machine is free. Without it, whole
@@ -99,20 +102,22 @@ func (r Request) convertFor(target *member) link.OpenRequest {
 		minGeneration = r.GetMinGeneration()
 	}
 	return link.OpenRequest{
-		Decoy:         target.Name,
-		Host:          target.host.Name,
-		Binding:       r.Binding,
-		Epoch:         r.Epoch,
-		Replaceable:   target.Tier == protocol.Cheap,
-		Speculative:   r.Speculative,
-		Protection:    r.protection,
-		Returning:     r.Slot != visit.Slot{},
-		Slot:          r.Slot,
-		AccountQuery:  r.AccountQuery,
-		HasWrites:     r.HasWrites,
-		MinGeneration: minGeneration,
-		Transfer:      r.transfer,
-		Detachable:    r.Detachable,
+		Decoy:          target.Name,
+		Host:           target.host.Name,
+		Binding:        r.Binding,
+		Epoch:          r.Epoch,
+		RecordsChanges: r.RecordsChanges,
+		ChangeSequence: r.ChangeSequence,
+		Replaceable:    target.Tier == protocol.Cheap,
+		Speculative:    r.Speculative,
+		Protection:     r.protection,
+		Returning:      r.Slot != visit.Slot{},
+		Slot:           r.Slot,
+		AccountQuery:   r.AccountQuery,
+		HasWrites:      r.HasWrites,
+		MinGeneration:  minGeneration,
+		Transfer:       r.transfer,
+		Detachable:     r.Detachable,
 	}
 }
 

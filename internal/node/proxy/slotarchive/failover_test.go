@@ -17,9 +17,9 @@ func (v *visitModel) handOff(member *visit.Member, hostName string) (session *mo
 	name := visit.Slot{Decoy: hostName, SessionID: creatorID}
 	v.update(func() {
 		v.hosts[hostName].slots[name] = &modelSlot{writes: slices.Clone(v.seen)}
-		session = startSessionLocked(member, name, v.hosts[hostName].slots[name])
+		session = v.startSessionLocked(member, name, v.hosts[hostName].slots[name])
 	})
-	member.SetDirtySlot(name, 1)
+	member.SetRecordedSlot(name, 1)
 	return session
 }
 
@@ -86,6 +86,7 @@ func TestLogEndsWithItsLastUse(t *testing.T) {
 			successor := v.joinVisit(creatorID)
 			defer successor.Leave()
 			v.handOff(successor, hostNames[1])
+			successor.SendChanges()
 			if state, _ := successor.WaitForChanges(v.ctx); state.Slot != session.name || state.Log != (visit.State{}).Log {
 				v.t.Errorf("%s: the state is %+v, expected the first slot and no log", name, state)
 			}

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/link"
+	"decoysplice/internal/node/decoyhost/changefeed"
 	"decoysplice/internal/node/decoyhost/snapshotgate"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/visit"
@@ -82,17 +84,39 @@ func (v *visitModel) joinVisit(sessionID string) *visit.Member {
 
 // modelSession is a lease, and the state of its relay.
 type modelSession struct {
-	member   *visit.Member
-	name     visit.Slot
-	slot     *modelSlot
-	gate     *snapshotgate.Session
-	isMarked bool
+	member *visit.Member
+	name   visit.Slot
+	slot   *modelSlot
+	gate   *snapshotgate.Session
+	// outputs is the slot's end of conn.
+	outputs  modelConn
+	conn     *changefeed.Session
+	appender *Appender
 }
 
-func startSessionLocked(member *visit.Member, name visit.Slot, slot *modelSlot) *modelSession {
+// modelConn has an empty output for each value.
+type modelConn chan struct{}
+
+func (c modelConn) Read() (protocol.Message, error) {
+	if _, isOpen := <-c; !isOpen {
+		return protocol.Message{}, net.ErrClosed
+	}
+	return protocol.EndMarker(0), nil
+}
+
+func (modelConn) Write(...protocol.Message) error { return nil }
+func (modelConn) Close() error                    { return nil }
+
+func (v *visitModel) startSessionLocked(member *visit.Member, name visit.Slot, slot *modelSlot) *modelSession {
 	slot.leaseCount++
 	slot.schedule.RecordUse(time.Now())
-	return &modelSession{member: member, name: name, slot: slot, gate: slot.gate.OpenSession()}
+	session := &modelSession{member: member, name: name, slot: slot, gate: slot.gate.OpenSession(), outputs: make(modelConn, 1)}
+	source := changefeed.Source{Slot: recordingSlot{slot, v.world}, Encode: func(record []byte, _ bool) ([]byte, error) { return record, nil }}
+	session.conn = slot.feed.OpenSession(session.outputs, source, member.GetStatus().GetChangeSequence(name))
+	session.conn.RecordChanges()
+	session.appender = NewAppender(member, func(string) { v.update(func() { v.fallbackCount++ }) })
+	context.AfterFunc(v.ctx, func() { close(session.outputs) })
+	return session
 }
 
 func (s *modelSession) closeLocked() {
@@ -174,7 +198,7 @@ func (v *visitModel) openSession(ctx context.Context, member *visit.Member, name
 	sleep.For(ctx, partitionDuration)
 	err = v.callSlot(ctx, name, func() uint64 { return member.GetStatus().GetSlotGeneration(name) }, func(slot *modelSlot) error {
 		slot.generation++
-		opened, generation = startSessionLocked(member, name, slot), slot.generation
+		opened, generation = v.startSessionLocked(member, name, slot), slot.generation
 		return nil
 	})
 	cancel()
@@ -191,22 +215,40 @@ func (v *visitModel) openSession(ctx context.Context, member *visit.Member, name
 // runCommands admits each output as a relay does.
 func (v *visitModel) runCommands(ctx context.Context, session *modelSession) error {
 	for range 1 + v.drawInt(3) {
-		output, err := v.runCommand(ctx, session)
-		if err != nil {
+		if err := v.deliverCommand(ctx, session); err != nil {
 			return err
 		}
-		if !session.isMarked || output.followsSnapshot {
-			session.member.MarkDirty(session.name)
-			session.isMarked = true
-		}
-		state, err := session.member.WaitForChanges(ctx)
-		if err != nil || state.Slot != session.name {
-			return errors.Join(err, visit.ErrConflict)
-		}
-		v.observeOutput(output)
 		v.pauseSometimes()
 	}
 	return nil
+}
+
+// deliverCommand sometimes loses the records that the session has read, as a proxy that crashes does.
+func (v *visitModel) deliverCommand(ctx context.Context, session *modelSession) error {
+	output, err := v.runCommand(ctx, session)
+	if err != nil {
+		return err
+	}
+	session.outputs <- struct{}{}
+	for {
+		message, err := session.conn.Read()
+		testenv.RequireNoError(v.t, err)
+		if !link.IsChangeMessage(message) {
+			break
+		}
+		change, err := link.DecodeChangeMessage(message)
+		testenv.RequireNoError(v.t, err)
+		session.appender.AddChange(change)
+	}
+	var isCrashed bool
+	if v.update(func() { isCrashed = v.hasFaults && v.random.IntN(12) == 0 }); isCrashed {
+		return net.ErrClosed
+	}
+	v.delayStep()
+	if err = session.appender.Commit(ctx, session.name); err == nil {
+		v.observeOutput(output)
+	}
+	return err
 }
 
 // pauseSometimes allows a snapshot beside a session during faults.
@@ -220,7 +262,8 @@ func (v *visitModel) pauseSometimes() {
 // runCommand returns what the slot shows. Each command must see all that was shown before it began.
 func (v *visitModel) runCommand(ctx context.Context, session *modelSession) (output modelOutput, err error) {
 	v.update(func() { output.minimumCount = len(v.seen) })
-	session.gate.RecordInput()
+	session.appender.RecordInput()
+	session.gate.RecordMessage()
 	v.pauseSometimes()
 	err = v.callHost(ctx, session.name.Decoy, func(host *modelHost) error {
 		slot := session.slot
@@ -231,16 +274,16 @@ func (v *visitModel) runCommand(ctx context.Context, session *modelSession) (out
 			v.writeLocked(slot)
 			slot.hasJob = true
 		}
-		output.writes, output.followsSnapshot = slot.writes, session.gate.RecordOutput()
+		output.writes = slot.writes
+		session.gate.RecordMessage()
 		return nil
 	})
 	return output, err
 }
 
 type modelOutput struct {
-	writes          []int
-	minimumCount    int
-	followsSnapshot bool
+	writes       []int
+	minimumCount int
 }
 
 func (v *visitModel) observeOutput(output modelOutput) {
@@ -308,7 +351,7 @@ func (v *visitModel) runFaults() {
 		v.startJobs(time.Duration(1+v.drawInt(20)) * 100 * time.Millisecond)
 	}
 	actors.Wait()
-	v.update(func() { v.maxDelay, v.hasFaults = time.Millisecond, false })
+	v.update(func() { v.maxDelay, v.hasFaults, v.failureInterval = time.Millisecond, false, 0 })
 	for _, name := range hostNames {
 		v.setPaused(name, false)
 	}
@@ -324,7 +367,6 @@ func (v *visitModel) checkSurvival() (isServed bool) {
 		}
 		return false
 	}
-	v.expectCopy(copyBound)
 	v.setPaused(v.readState().Slot.Decoy, true)
 	startTime := time.Now()
 	if err := v.runConnection(); err != nil || time.Since(startTime) > 2*time.Second {
@@ -333,19 +375,26 @@ func (v *visitModel) checkSurvival() (isServed bool) {
 	return true
 }
 
+// TestModel has records that fail for odd seeds, and large ones for a fifth.
 func TestModel(t *testing.T) {
 	var outputCount, servedCount uint64
 	for seed := *firstSeed; seed < *firstSeed+*seedCount && !t.Failed(); seed++ {
 		runModel(t, seed, func(v *visitModel) {
-			if v.runFaults(); v.checkSurvival() {
+			v.update(func() {
+				v.failureInterval, v.paddingSize = int(seed%2)*6, []int{0, 20_000, 0, 0, 400_000, 0, 0, 0, 0, 0}[seed%10]
+			})
+			v.runFaults()
+			if v.checkSurvival() {
 				servedCount++
+			} else if v.fallbackCount == 0 {
+				t.Error("a visit without a fallback was lost")
 			}
 			outputCount += uint64(v.outputCount)
 		})
 	}
 	t.Logf("%d outputs were checked, and %d visits were served at the end", outputCount, servedCount)
-	if !t.Failed() && *seedCount >= 100 && (outputCount < 8**seedCount || servedCount < *seedCount/4) {
-		t.Error("expected 8 outputs for each seed, and a quarter of the visits to be served")
+	if !t.Failed() && *seedCount >= 100 && (outputCount < 8**seedCount || servedCount < *seedCount*3/4) {
+		t.Error("expected 8 outputs for each seed, and three quarters of the visits to be served")
 	}
 }
 

@@ -101,14 +101,14 @@ func CanRestore(status visit.Status) bool {
 func restoreArchive(ctx context.Context, member *visit.Member, targets Targets, basis visit.State) (Candidate, error) {
 	retry := backoff.Backoff{Minimum: silencePollInterval, Maximum: time.Second}
 	for failureCount := 0; ; {
-		candidate, err := targets.RestoreSlot(ctx, func() io.ReadCloser { return member.OpenArchive(ctx, basis.Archive) })
+		candidate, err := targets.RestoreSlot(ctx, func() io.ReadCloser { return member.OpenArchive(ctx, basis) })
 		if err == nil {
 			return candidate, nil
 		}
 		if !errors.Is(err, ErrNoHost) {
 			failureCount++
 		}
-		if status := member.GetStatus(); status.HasQuorum && (status.Slot != basis.Slot || status.Archive != basis.Archive || status.IsDirty()) {
+		if status := member.GetStatus(); status.HasQuorum && (status.Slot != basis.Slot || !status.HasSameCopy(basis) || status.IsDirty()) {
 			return nil, nil //nolint:nilnil // The caller reads the state again.
 		}
 		if failureCount == attemptLimit || !sleep.For(ctx, retry.RecordFailure()) {

@@ -1,11 +1,11 @@
 // Package slotarchive keeps a copy of each visit's slot at the visit's owners, and continues
 // the visit from that copy when the slot's host is lost. It never reads an archive.
 //
-// A visit is dirty or clean. Each connection makes it dirty before its first output, and again before its first
-// output after the start of a snapshot, which the host flags. Only an Archiver makes it clean: it reads the visit's
-// state, then takes a snapshot, and commits that if no connection has made the visit dirty since the read.
-// A clean visit has therefore seen nothing that its archive lacks. Another connection gives only a clean visit a
-// new slot, after which none can make it dirty in the old one, and so none is answered there.
+// The copy is an archive or a base, and the records of the slot's later changes. A session's Appender commits those
+// before the outputs that follow them. For a write that has no record, it makes the visit dirty instead. An Archiver
+// replaces the records up to a snapshot's sequence by that snapshot, and so also cleans a visit that was marked no later.
+// A clean visit has therefore seen nothing that its copy lacks. Another connection gives only a clean visit a new
+// slot, and only if the copy is still the one that it has restored. No commit in the old slot succeeds afterwards.
 package slotarchive
 
 import (
@@ -30,11 +30,14 @@ const (
 	uploadAttemptLimit = 2
 	// requestTimeout bounds a step that moves no snapshot, so that the jobs of unreachable visits do not fill jobLimit.
 	requestTimeout = 5 * time.Second
+	// An idle slot's changes are replaced once they have compactionFrameCount frames, or exceed both its archive and
+	// compactionSize. A busy one's are at urgentFactor times that count, or once they take half of the visit's space.
+	compactionFrameCount, compactionSize, urgentFactor = 1000, 1 << 20, 10
 )
 
 // Sources reaches the slots of jobs. Its methods are those of pool.Pool.
 type Sources interface {
-	OpenSnapshot(ctx context.Context, job link.ArchiveJob, minGeneration uint64) (_ io.Reader, generation uint64, _ error)
+	OpenSnapshot(ctx context.Context, job link.ArchiveJob, minGeneration uint64, isUrgent bool) (link.Snapshot, error)
 	ReportArchive(ctx context.Context, job link.ArchiveJob, result link.SlotAction)
 }
 
@@ -78,7 +81,7 @@ func (a *Archiver) StartJob(job link.ArchiveJob) {
 func (a *Archiver) runJob(job link.ArchiveJob) {
 	member := a.visits.Observe(job.Key)
 	defer member.Leave()
-	basis, isNeeded, err := a.beginArchive(member, job)
+	basis, isNeeded, err := a.readBasis(member, job)
 	if err == nil && isNeeded {
 		err = a.probeOwners(member)
 	}
@@ -108,17 +111,24 @@ func (a *Archiver) logFailure(job link.ArchiveJob, err error) {
 	})
 }
 
-// beginArchive changes nothing at the owners unless isNeeded.
-func (a *Archiver) beginArchive(member *visit.Member, job link.ArchiveJob) (basis visit.State, isNeeded bool, _ error) {
+func (a *Archiver) readBasis(member *visit.Member, job link.ArchiveJob) (basis visit.State, isNeeded bool, _ error) {
 	ctx, cancel := context.WithTimeout(a.ctx, requestTimeout)
 	defer cancel()
-	state, err := member.ReadCommittedState(ctx)
-	hasUnusedLog := state.SoleWriter != "" && !job.HasLease && !member.GetStatus().IsWriterConnected
-	if err != nil || !state.IsDirty() && !job.IsRefresh && !hasUnusedLog {
-		return state, false, err
+	basis, err := member.ReadCommittedState(ctx)
+	if err != nil || basis.Slot != job.Slot || !basis.IsWritten() {
+		return basis, false, err
 	}
-	basis, err = member.BeginArchive(ctx, job.Slot)
-	return basis, basis.Slot == job.Slot && basis.IsWritten(), err
+	status := member.GetStatus()
+	hasUnusedLog := basis.SoleWriter == "" && basis.HasLog() || basis.SoleWriter != "" && !job.HasLease && !status.IsWriterConnected
+	frameCount, size := basis.MeasureChanges()
+	isLong := frameCount >= compactionFrameCount || size > max(basis.Archive.Size, compactionSize)
+	return basis, job.IsRefresh || hasUnusedLog || isLong || isUrgent(basis, status.RemainingBytes), nil
+}
+
+// isUrgent reports whether the visit needs a snapshot even if its sessions are busy.
+func isUrgent(state visit.State, remainingBytes uint64) bool {
+	frameCount, size := state.MeasureChanges()
+	return state.IsDirty() || frameCount >= urgentFactor*compactionFrameCount || size > compactionSize && uint64(size) > remainingBytes
 }
 
 // probeOwners spares the slot a snapshot that no owner can store. The job's repetition then needs no backoff.
@@ -145,12 +155,12 @@ func (a *Archiver) saveSlot(member *visit.Member, job link.ArchiveJob, basis vis
 func (a *Archiver) uploadSnapshot(ctx context.Context, member *visit.Member, job link.ArchiveJob, basis visit.State) (isRepeatable bool, _ error) {
 	transferContext, endTransfer := context.WithCancel(ctx)
 	defer endTransfer()
-	snapshot, generation, err := a.sources.OpenSnapshot(transferContext, job, basis.GetSlotGeneration(job.Slot))
+	snapshot, err := a.sources.OpenSnapshot(transferContext, job, basis.GetSlotGeneration(job.Slot), isUrgent(basis, member.GetStatus().RemainingBytes))
 	if err != nil {
 		return false, err
 	}
-	member.RaiseSlotGeneration(job.Slot, generation)
-	if err = member.SaveArchive(ctx, basis, transferReader{snapshot, endTransfer}, job.HasLease); err == nil {
+	member.RaiseSlotGeneration(job.Slot, snapshot.Generation)
+	if err = member.SaveArchive(ctx, basis, snapshot.Sequence, transferReader{snapshot, endTransfer}, job.HasLease); err == nil {
 		a.countResult("saved")
 	}
 	return err != nil && !errors.Is(err, visit.ErrConflict), err

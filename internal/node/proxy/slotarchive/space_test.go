@@ -16,6 +16,13 @@ func (v *visitModel) setLimits(limits config.VisitStorage, names ...string) {
 	}
 }
 
+// fallBack makes the visit dirty by a write that has no record, in a session that then ends.
+func (v *visitModel) fallBack() {
+	v.update(func() { v.failureInterval = 1 })
+	testenv.RequireNoError(v.t, v.runConnection())
+	v.update(func() { v.failureInterval = 0 })
+}
+
 func (v *visitModel) countSnapshotsDuring(duration time.Duration) (count int) {
 	v.update(func() { v.snapshotCount = 0 })
 	time.Sleep(duration)
@@ -26,6 +33,7 @@ func (v *visitModel) countSnapshotsDuring(duration time.Duration) (count int) {
 func TestArchiveFollowsTheReturnOfTheOwnersSpace(t *testing.T) {
 	for _, fullNames := range [][]string{{"a", "b", "c"}, {"a", "b"}, {"a", "c"}, {"b", "c"}} {
 		runModel(t, 0, func(v *visitModel) {
+			v.fallBack()
 			v.setLimits(config.VisitStorage{}, fullNames...)
 			if count := v.countSnapshotsDuring(70 * time.Second); count > 0 || !v.readState().IsDirty() {
 				v.t.Errorf("%d snapshots were taken while %v were full, expected none and a dirty visit", count, fullNames)
@@ -39,6 +47,7 @@ func TestArchiveFollowsTheReturnOfTheOwnersSpace(t *testing.T) {
 func TestOneFullOwnerDelaysNoArchive(t *testing.T) {
 	for _, name := range ownerNames {
 		runModel(t, 0, func(v *visitModel) {
+			v.fallBack()
 			v.setLimits(config.VisitStorage{}, name)
 			v.expectCopy(2 * time.Second)
 		})

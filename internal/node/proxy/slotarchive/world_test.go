@@ -10,12 +10,15 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/link"
 	"decoysplice/internal/node/agent/archiveschedule"
+	"decoysplice/internal/node/decoyhost/changefeed"
 	"decoysplice/internal/node/decoyhost/snapshotgate"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/visit"
@@ -34,6 +37,10 @@ type modelSlot struct {
 	writes     []int
 	generation uint64
 	gate       snapshotgate.Gate
+	feed       changefeed.Feed
+	// recordedCount is the number of writes at the latest record, or at the snapshot that has set the baseline.
+	recordedCount          int
+	hasBaseline, hasFailed bool
 	// The next three are the agent's.
 	schedule                  archiveschedule.Schedule
 	leaseCount, transferCount int
@@ -63,6 +70,11 @@ type world struct {
 	// hasFailedServer applies to each restored slot.
 	hasFailedServer bool
 	snapshotCount   int
+	// failureInterval is the mean number of records between two that fail, or 0 if none does.
+	failureInterval int
+	// paddingSize bounds the bytes that a record has beyond its writes.
+	paddingSize   int
+	fallbackCount int
 }
 
 func newWorld(ctx context.Context, seed uint64) *world {
@@ -151,21 +163,82 @@ func (w *world) callSlot(ctx context.Context, name visit.Slot, minGeneration fun
 	})
 }
 
-func (w *world) OpenSnapshot(ctx context.Context, job link.ArchiveJob, minGeneration uint64) (snapshot io.Reader, generation uint64, err error) {
-	err = w.callSlot(ctx, job.Slot, func() uint64 { return minGeneration }, func(slot *modelSlot) error {
-		attempt, isBegun := slot.gate.BeginSnapshot(slot.leaseCount)
-		if !isBegun {
+func (w *world) OpenSnapshot(ctx context.Context, job link.ArchiveJob, minGeneration uint64, isUrgent bool) (snapshot link.Snapshot, err error) {
+	var slot *modelSlot
+	var attempt snapshotgate.Snapshot
+	err = w.callSlot(ctx, job.Slot, func() uint64 { return minGeneration }, func(found *modelSlot) error {
+		var isBegun bool
+		if attempt, isBegun = found.gate.BeginSnapshot(found.leaseCount, isUrgent && found.feed.MayResume()); !isBegun {
 			return fmt.Errorf("%w: %w", link.ErrRefused, link.ErrSlotInUse)
 		}
 		defer attempt.End()
 		w.snapshotCount++
+		slot, snapshot.Generation = found, found.generation
 		slot.transferCount++
 		context.AfterFunc(ctx, func() { w.update(func() { slot.transferCount-- }) })
-		content, err := json.Marshal(slot.writes)
-		snapshot, generation = bytes.NewReader(content), slot.generation
-		return err
+		return nil
 	})
-	return snapshot, generation, err
+	if err != nil {
+		return snapshot, err
+	}
+	var content bytes.Buffer
+	snapshot.Reader = &content
+	snapshot.Sequence, err = slot.feed.TakeSnapshot(attempt.HasSession, func() error {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if !slot.hasBaseline || slot.hasFailed {
+			slot.recordedCount, slot.hasBaseline, slot.hasFailed = len(slot.writes), true, false
+		}
+		return json.NewEncoder(&content).Encode(modelRecord{Writes: slot.writes})
+	})
+	return snapshot, err
+}
+
+// modelRecord replaces the writes from index Start on. A base and a snapshot start at 0.
+type modelRecord struct {
+	Start   int
+	Writes  []int
+	Padding string
+}
+
+// recordingSlot implements decoy.RecordingSlot.
+type recordingSlot struct {
+	*modelSlot
+	world *world
+}
+
+func (s recordingSlot) TakeRecord(_ context.Context, record io.Writer) (decoy.RecordKind, error) {
+	w := s.world
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	kind := decoy.RecordChange
+	switch s.hasFailed = s.hasFailed || w.failureInterval > 0 && w.random.IntN(w.failureInterval) == 0; {
+	case s.hasFailed:
+		return decoy.RecordFailed, &decoy.RecordError{Cause: link.CauseBudget, Err: io.ErrShortBuffer}
+	case !s.hasBaseline:
+		kind = decoy.RecordBase
+	case s.recordedCount == len(s.writes):
+		return decoy.RecordNone, nil
+	}
+	next := modelRecord{Start: s.recordedCount, Writes: s.writes[s.recordedCount:], Padding: strings.Repeat("x", w.random.IntN(w.paddingSize+1))}
+	s.recordedCount, s.hasBaseline = len(s.writes), true
+	return kind, json.NewEncoder(record).Encode(next)
+}
+
+// decodeCopy fails if a record is missing.
+func decodeCopy(content io.Reader) (writes []int, _ error) {
+	for decoder := json.NewDecoder(content); ; {
+		var record modelRecord
+		switch err := decoder.Decode(&record); {
+		case errors.Is(err, io.EOF):
+			return writes, nil
+		case err != nil:
+			return nil, err
+		case record.Start > len(writes):
+			panic(fmt.Sprintf("a record starts at write %d, and follows %d", record.Start, len(writes)))
+		}
+		writes = append(writes[:record.Start], record.Writes...)
+	}
 }
 
 func (w *world) ReportArchive(_ context.Context, job link.ArchiveJob, result link.SlotAction) {
@@ -226,8 +299,8 @@ func (w *world) RestoreSlot(ctx context.Context, openSnapshot func() io.ReadClos
 	}
 	snapshot, slot := openSnapshot(), new(modelSlot)
 	defer snapshot.Close()
-	content, err := io.ReadAll(snapshot)
-	if err := errors.Join(err, json.Unmarshal(content, &slot.writes)); err != nil {
+	var err error
+	if slot.writes, err = decodeCopy(snapshot); err != nil {
 		return nil, err
 	}
 	candidate := &modelCandidate{world: w, name: visit.Slot{Decoy: answering[w.drawInt(len(answering))]}}
@@ -292,6 +365,7 @@ func (w *world) injectFault() {
 		host.slots = map[visit.Slot]*modelSlot{}
 		for name, slot := range host.oldDisk {
 			host.slots[name] = slot
+			slot.feed.Inherit(slot.generation)
 			slot.schedule.RecordUse(time.Now())
 		}
 		host.oldDisk = nil
