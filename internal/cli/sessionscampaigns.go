@@ -118,7 +118,7 @@ func printPayloads(output io.Writer, payloads []index.Payload) error {
 	rows := [][]any{{"FIRST SEEN (UTC)", "SESSIONS", "RAN", "SIZE", "TYPE", "NAME", "SHA-256"}}
 	for _, payload := range payloads {
 		rows = append(rows, []any{payload.FirstTime.Format(time.DateTime), payload.SessionCount, map[bool]string{true: "yes", false: "no"}[payload.HasRun],
-			humanize.IBytes(uint64(max(payload.Size, 0))), formatCell(payload.Type, 24), formatCell(payload.Name, 40), payload.SHA256})
+			humanize.IBytes(uint64(max(payload.Size, 0))) + map[bool]string{true: " (partial)"}[payload.IsPartial], formatCell(payload.Type, 24), formatCell(payload.Name, 40), payload.SHA256})
 	}
 	return printTables(output, rows)
 }

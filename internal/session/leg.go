@@ -233,6 +233,9 @@ func (l *leg) sendMessage(input protocol.Message) {
 		input = l.verifier.TranslateInput(input)
 		input.Fields = fields
 	}
+	if input.Has(protocol.Submit) {
+		l.replay.sentInputCount++
+	}
 	l.unsentSize += input.Size()
 	l.effects.Send(l.id, input)
 }

@@ -27,14 +27,18 @@ func (cv *conversation) promoteFollower(follower *leg, cause string, oldRole leg
 		cv.sendHalfClose()
 	}
 	cv.epoch++
-	cv.effects.Commit(event.Commit{
+	commit := event.Commit{
 		Epoch:         cv.epoch,
 		Decoy:         follower.decoy,
 		Tier:          string(follower.tier),
 		Leg:           int(follower.id),
 		Cause:         cause,
 		VerifiedCount: follower.replay.verifiedCount,
-	})
+	}
+	if follower.tier == protocol.Full {
+		commit.ReplayedInputCount = follower.replay.replayedInputCount
+	}
+	cv.effects.Commit(commit)
 	if cause != event.CauseVote {
 		cv.failover = failoverState{promotionTime: cv.now}
 	}

@@ -45,6 +45,8 @@ type replayState struct {
 	// so it is a divergence only once the follower has stalled.
 	mismatch      *mismatch
 	verifiedCount int
+	// sentInputCount is the event.Cause.Input of the leg's latest input, and replayedInputCount that of the latest from the transcript.
+	sentInputCount, replayedInputCount int
 	// isFlushed is set if the last replayed input has protocol.Flush.
 	isFlushed bool
 	transfer  transferState
@@ -219,6 +221,7 @@ func (rp *replayer) replayEntry(l *leg, entry transcript.Entry) bool {
 		p.isRunning, p.channel, p.hasOverlapped = true, message.Channel, p.hasOverlapped || l.replay.isAwaiting()
 	}
 	rp.sendInput(l, message, entry.Isolated && !l.replay.isAwaiting())
+	l.replay.replayedInputCount = l.replay.sentInputCount
 	return true
 }
 

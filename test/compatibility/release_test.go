@@ -84,7 +84,8 @@ func requireObjects(t *testing.T, actual, expectedPath string) {
 		return objects
 	}
 	unmatched := decodeLines(actual)
-	for _, expected := range decodeLines(readFile(t, expectedPath)) {
+	// The changelog's upgrade steps have this renaming.
+	for _, expected := range decodeLines(strings.ReplaceAll(readFile(t, expectedPath), `"cause":{`, `"caused_by":{`)) {
 		index := slices.IndexFunc(unmatched, func(candidate map[string]any) bool {
 			for key, value := range expected {
 				if !reflect.DeepEqual(candidate[key], value) {

@@ -16,6 +16,7 @@ import (
 	"decoysplice/internal/base/exactjson"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/postgres"
 	"decoysplice/internal/protocol/shell"
 )
 
@@ -111,7 +112,7 @@ func convertEvent(item index.FeedItem) []jsonObject {
 	case event.Connect:
 		return []jsonObject{{"eventid": "cowrie.session.connect", "persona": details.Persona}}
 	case event.Client:
-		if version, ok := details.Properties["version"]; ok {
+		if version, ok := details.Properties["version"]; ok && !details.HasClientNames && item.Session.Protocol != postgres.Name { // Earlier releases did not set the flag.
 			return convertClient(version, details.Properties)
 		}
 	case event.Login:
@@ -155,6 +156,10 @@ func convertOwnEvent(details event.Event) (fields jsonObject) {
 	if attempt, ok := details.(event.Egress); ok {
 		fields["egress_protocol"] = attempt.Protocol
 		delete(fields, "protocol")
+	}
+	if cause, isObject := fields["cause"].(jsonObject); isObject { // A commit and an abort have a string under that name.
+		fields["caused_by"] = cause
+		delete(fields, "cause")
 	}
 	delete(fields, "session_id")
 	return fields

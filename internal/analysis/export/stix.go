@@ -12,6 +12,7 @@ import (
 
 	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/analysis/sanitize"
+	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol/event"
 )
 
@@ -19,6 +20,8 @@ const (
 	// maxIndicatorCount and maxPatternBytes bound the memory of a Bundle.
 	maxIndicatorCount = 250_000
 	maxPatternBytes   = 512 << 20
+	// maxSessionURLCount bounds a generation of Bundle.sessionURLs.
+	maxSessionURLCount = 250_000
 	// maxSightingCount is the limit of STIX 2.1 on a sighting's count.
 	maxSightingCount = 999_999_999
 	// indicatorCreationTime is constant, because all versions of a STIX object must have
@@ -39,6 +42,13 @@ var (
 type Bundle struct {
 	byPattern    map[string]*indicator
 	patternBytes int
+	// sessionURLs has two generations of the URLs that have been counted for a session.
+	sessionURLs [2]map[sessionURL]bool
+}
+
+type sessionURL struct {
+	session record.SessionID
+	url     *indicator
 }
 
 type indicator struct {
@@ -54,13 +64,13 @@ func (b *Bundle) AddItem(item index.FeedItem) error {
 		if address.Is4() {
 			objectType = "ipv4-addr"
 		}
-		b.addSighting(item.Time, "Source address", objectType+":value", address.String())
+		b.addSighting(item.Time, "Source address", objectType+":value", address.String()).count++
 	}
 	for _, url := range item.FindURLs() {
-		b.addSighting(item.Time, "Requested URL", "url:value", url)
+		b.countURL(item.SessionID, b.addSighting(item.Time, "Requested URL", "url:value", url))
 	}
 	if item.File != nil && !item.File.Partial {
-		b.addSighting(item.Time, "Uploaded file", "file:hashes.'SHA-256'", item.File.SHA256)
+		b.addSighting(item.Time, "Uploaded file", "file:hashes.'SHA-256'", item.File.SHA256).count++
 	}
 	if len(b.byPattern) > maxIndicatorCount || b.patternBytes > maxPatternBytes {
 		return fmt.Errorf("the bundle exceeds %d indicators or %d MiB; select fewer sessions", maxIndicatorCount, maxPatternBytes>>20)
@@ -68,7 +78,20 @@ func (b *Bundle) AddItem(item index.FeedItem) error {
 	return nil
 }
 
-func (b *Bundle) addSighting(sightingTime time.Time, label, objectPath, value string) {
+// countURL counts url once for a session, in which one download names it in a command, in programs and in a request.
+func (b *Bundle) countURL(id record.SessionID, url *indicator) {
+	key := sessionURL{session: id, url: url}
+	if id == (record.SessionID{}) || !b.sessionURLs[0][key] && !b.sessionURLs[1][key] {
+		url.count++
+	}
+	if b.sessionURLs[0] == nil || len(b.sessionURLs[0]) >= maxSessionURLCount {
+		b.sessionURLs = [2]map[sessionURL]bool{{}, b.sessionURLs[0]}
+	}
+	b.sessionURLs[0][key] = true
+}
+
+// addSighting leaves the count to its caller.
+func (b *Bundle) addSighting(sightingTime time.Time, label, objectPath, value string) *indicator {
 	if b.byPattern == nil {
 		b.byPattern = make(map[string]*indicator)
 	}
@@ -84,7 +107,7 @@ func (b *Bundle) addSighting(sightingTime time.Time, label, objectPath, value st
 	case sightingTime.After(current.lastTime):
 		current.lastTime = sightingTime
 	}
-	current.count = min(current.count+1, maxSightingCount)
+	return current
 }
 
 func newSTIXID(objectType, key string) string {
@@ -110,7 +133,7 @@ func (b *Bundle) WriteJSON(output io.Writer) error {
 			"pattern": pattern, "pattern_type": "stix", "valid_from": first,
 		}, jsonObject{
 			"type": "sighting", "spec_version": "2.1", "id": sightingID, "created": first, "modified": sightingVersion,
-			"sighting_of_ref": indicatorID, "first_seen": first, "last_seen": last, "count": current.count,
+			"sighting_of_ref": indicatorID, "first_seen": first, "last_seen": last, "count": min(current.count, maxSightingCount),
 		})
 	}
 	return sanitize.WriteJSON(output, struct {

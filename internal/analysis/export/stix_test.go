@@ -9,6 +9,7 @@ import (
 
 	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol/event"
 )
 
@@ -65,6 +66,25 @@ func TestSinkholedURLIsOneSTIXLiteral(t *testing.T) {
 	testenv.RequireNoError(t, bundle.AddItem(index.FeedItem{Activity: index.Activity{Event: event.Egress{Protocol: "http", Detail: `GET http://a/b;c('\)`}}}))
 	testenv.RequireNoError(t, bundle.WriteJSON(&output))
 	if expected := `"[url:value = 'http://a/b;c(\\'\\\\)']"`; !strings.Contains(output.String(), expected) {
+		t.Errorf("the bundle lacks %s:\n%s", expected, &output)
+	}
+}
+
+func TestDownloadIsOneSightingOfItsURL(t *testing.T) {
+	const url = "http://a/b"
+	var bundle Bundle
+	var output strings.Builder
+	for _, id := range []record.SessionID{record.NewSessionID(), record.NewSessionID()} {
+		for _, activity := range []index.Activity{
+			{Command: "wget " + url}, {Event: event.Program{Arguments: []string{"bash", "-c", "wget " + url}}},
+			{Event: event.Program{Arguments: []string{"wget", url}}}, {Event: event.Egress{Protocol: "http", Detail: "GET " + url}},
+		} {
+			activity.SessionID = id
+			testenv.RequireNoError(t, bundle.AddItem(index.FeedItem{Activity: activity}))
+		}
+	}
+	testenv.RequireNoError(t, bundle.WriteJSON(&output))
+	if expected := `"count":2,`; !strings.Contains(output.String(), expected) {
 		t.Errorf("the bundle lacks %s:\n%s", expected, &output)
 	}
 }

@@ -80,8 +80,12 @@ func (t *transaction) undoActivities(state *sessionState, activities []Activity,
 		for _, gained := range append(new(sessionState).applyEvent(activity), new(sessionState).applyPivots(activity, func(string) {})...) {
 			terms[gained] = true
 		}
-		if activity.Event == nil && state.isVoid(activity) {
+		switch change, isChange := activity.Event.(event.FileChange); {
+		case !state.isVoid(activity):
+		case activity.Event == nil:
 			t.removeCommand(state.number, normalizeCommand(activity.Command))
+		case isChange:
+			t.removeFileReport(state, change, activity.Time)
 		}
 	}
 	for removed := range terms {

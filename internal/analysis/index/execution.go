@@ -2,6 +2,8 @@ package index
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"path"
 	"strconv"
 	"strings"
@@ -12,8 +14,9 @@ import (
 	"decoysplice/internal/protocol/event"
 )
 
-// A program has only a path. It runs the content that was last stored there on its machine,
-// possibly by an earlier session of the visit. Both are rows of the table path_uses.
+// A program has the hashes of the files that it runs. One of an earlier release, or past the recorder's limit,
+// has only a path. It then runs the content that was last stored there on its machine, possibly by an
+// earlier session of the visit. Both are rows of the table path_uses.
 
 const (
 	// maxReportDelay bounds the time from a write until a slot reports the file.
@@ -42,6 +45,23 @@ func listRunPaths(program event.Program) []string {
 	return paths
 }
 
+func (t *transaction) saveRuns(state *sessionState, program event.Program, runTime time.Time) {
+	var paths []string
+	if program.ExecutedFiles == nil {
+		paths = listRunPaths(program)
+	}
+	for _, file := range program.ExecutedFiles {
+		if len(file.SHA256) == hex.EncodedLen(sha256.Size) {
+			t.executeQuery(`INSERT INTO runs VALUES (?1, ?2) ON CONFLICT DO UPDATE SET block = ?2 WHERE block < ?2`, file.SHA256, state.number/blockSize)
+		} else {
+			paths = append(paths, file.Path)
+		}
+	}
+	for _, filePath := range paths {
+		t.savePathUse(state, filePath, "", runTime)
+	}
+}
+
 // identifyBySize stands for the hash of a large file, which a decoy does not report.
 func identifyBySize(size int64) string { return "size " + strconv.FormatInt(size, 10) }
 
@@ -55,15 +75,27 @@ func (t *transaction) saveStoredPath(state *sessionState, change event.FileChang
 	t.savePathUse(state, change.Path, cmp.Or(change.SHA256, identifyBySize(change.Size)), reportTime)
 }
 
+// removeFileReport undoes a report that a takeover has voided.
+func (t *transaction) removeFileReport(state *sessionState, change event.FileChange, reportTime time.Time) {
+	t.executeQuery(`DELETE FROM path_uses WHERE (number, path, time) = (?, ?, ?)`, state.number, int64(xxhash.Sum64String(change.Path)), reportTime.UnixNano())
+	t.removeDigestUse(change.SHA256, reportTime, 0)
+	t.removeTerm(state.number, newFileTerm(termHistoryFile, change.SHA256))
+	if !t.hasUpload(state.ID, change.SHA256) {
+		t.removeTerm(state.number, newFileTerm(termFile, change.SHA256))
+	}
+}
+
 // assignMachine completes the uses that have arrived before the session's event.Connect.
 func (t *transaction) assignMachine(state *sessionState) {
 	t.executeQuery(`UPDATE path_uses SET machine = ? WHERE number = ?`, int64(state.getMachine()), state.number)
 }
 
-// hasRun accepts a report that follows the run only if no version of the file precedes the run.
-func (t *transaction) hasRun(content Content) bool {
+// hasRunByPath accepts a report that follows the run only if no version of the file precedes the run.
+// A size stands for a content only in a session that has uploaded it.
+func (t *transaction) hasRunByPath(content Content) bool {
 	return t.scanRow(`SELECT 1 FROM path_uses AS stored CROSS JOIN path_uses AS run
-		WHERE stored.content IN (?1, ?2) AND stored.content != '' AND stored.machine != 0
+		WHERE stored.content IN (?1, ?2) AND stored.content != '' AND stored.machine != 0 AND (stored.content = ?1 OR
+			EXISTS (SELECT 1 FROM sessions CROSS JOIN files USING (id) WHERE number = stored.number AND +(file ->> 'sha256') = ?1))
 		AND (run.machine, run.path, run.content) = (stored.machine, stored.path, '') AND run.time BETWEEN stored.time - ?3 AND stored.time + ?4
 		AND NOT EXISTS (SELECT 1 FROM path_uses AS other WHERE (other.machine, other.path) = (stored.machine, stored.path) AND other.content > ''
 			AND other.content NOT IN (?1, ?2) AND other.time <= run.time AND other.time > iif(stored.time <= run.time, stored.time, run.time - ?4)) LIMIT 1`,

@@ -122,6 +122,7 @@ func (x *Index) ReadFeed(ctx context.Context, filter Filter, position Position) 
 	var released map[withheldLeg]bool
 	err = x.runRead(ctx, func(t *transaction) {
 		activities := append(position.Losses.dropRepeatedCloses(current.activities), files...)
+		activities = append(activities, page.Next.Files.renameFiles(t, activities)...)
 		if page.IsLast {
 			activities = append(activities, page.Next.Losses.closeSessions(t, x.settledLosses.Load())...)
 		}

@@ -42,7 +42,12 @@ type fileVersion struct {
 	IsPartial bool  `json:"partial,omitempty"`
 	// Delay separates the time of its event from that of the version that it has replaced.
 	Delay time.Duration `json:"delay,omitempty"`
+	// NameHash is that of the name in its event, or 0 in the position of an earlier release.
+	NameHash uint32 `json:"name_hash,omitempty"`
 }
+
+// eventTimeResolution is that of the time by which a retraction identifies an event.
+const eventTimeResolution = time.Microsecond
 
 func (v fileVersion) getEventTime() time.Time { return time.Unix(0, v.Time).Add(v.Delay).UTC() }
 
@@ -65,9 +70,8 @@ func (h *fileHistory) listActivities(files []upload.File) (activities []Activity
 		version := fileVersion{Time: file.Time.UnixNano(), IsPartial: file.Partial}
 		if isKnown {
 			// A retraction identifies an event by its time, so that of the replacement must differ in each export.
-			const resolution = time.Microsecond
-			if previous.Time == version.Time || previous.getEventTime().Sub(file.Time).Abs() < resolution {
-				version.Delay = previous.Delay + 2*resolution
+			if previous.Time == version.Time || previous.getEventTime().Sub(file.Time).Abs() < eventTimeResolution {
+				version.Delay = previous.Delay + 2*eventTimeResolution
 			}
 			details := event.Retraction{Time: previous.getEventTime(), IsUpload: true}
 			activities = append(activities, Activity{SessionID: file.Session, Time: file.Time.Add(version.Delay), Event: details})

@@ -97,11 +97,17 @@ func (t *transaction) saveFiles(files []upload.File) {
 	postings := postingBuffer{}
 	var replaced []upload.File
 	for _, file := range files {
-		previous, _ := t.scanFiles(`SELECT position, file FROM files WHERE id = ? AND file_number = ? AND file ->> 'sha256' != ?`, file.Session[:], file.Number, file.SHA256)
-		replaced = append(replaced, previous...)
-		t.executeQuery(`INSERT OR REPLACE INTO files (id, file_number, file) SELECT ?1, ?2, ?3
-			WHERE NOT EXISTS (SELECT 1 FROM files WHERE id = ?1 AND file_number = ?2 AND file ->> 'sha256' = ?3 ->> 'sha256'
-				AND file ->> 'partial' IS ?3 ->> 'partial' AND file ->> 'time' = ?3 ->> 'time')`, file.Session[:], file.Number, t.encodeJSON(file))
+		previous, position := t.scanFiles(`SELECT position, file FROM files WHERE id = ? AND file_number = ?`, file.Session[:], file.Number)
+		// A consumer reads a new position again.
+		if len(previous) > 0 && previous[0].SHA256 == file.SHA256 && previous[0].Partial == file.Partial && previous[0].Time.Equal(file.Time) {
+			t.executeQuery(`UPDATE files SET file = ?1 WHERE position = ?2 AND file != ?1`, t.encodeJSON(file), position)
+		} else {
+			t.executeQuery(`INSERT OR REPLACE INTO files (id, file_number, file) VALUES (?, ?, ?)`, file.Session[:], file.Number, t.encodeJSON(file))
+		}
+		if len(previous) > 0 && (previous[0].SHA256 != file.SHA256 || previous[0].Name != file.Name || !previous[0].Time.Equal(file.Time)) {
+			replaced = append(replaced, previous[0])
+			t.removeDigestUse(previous[0].SHA256, previous[0].Time, uploadRank)
+		}
 		t.updateSession(file.Session, file.Time, func(state *sessionState) {
 			t.saveDigest(Content{SHA256: file.SHA256, Name: file.Name, Size: file.Size, Type: file.Type}, state.number/blockSize, file.Time, uploadRank)
 			postings.addTerms(state.number, newFileTerm(termFile, file.SHA256), newFileTerm(termUpload, file.SHA256))
@@ -109,12 +115,17 @@ func (t *transaction) saveFiles(files []upload.File) {
 	}
 	postings.savePostings(t)
 	for _, file := range replaced {
-		if !t.scanRow(`SELECT 1 FROM files WHERE id = ? AND file ->> 'sha256' = ? LIMIT 1`, []any{file.Session[:], file.SHA256}, new(int)) {
-			state, _ := t.findSession(file.Session)
-			t.removeTerm(state.number, newFileTerm(termFile, file.SHA256))
+		if state, _ := t.findSession(file.Session); !t.hasUpload(file.Session, file.SHA256) {
 			t.removeTerm(state.number, newFileTerm(termUpload, file.SHA256))
+			if !t.scanRow(`SELECT 1 FROM path_uses WHERE number = ? AND +content = ? LIMIT 1`, []any{state.number, file.SHA256}, new(int)) {
+				t.removeTerm(state.number, newFileTerm(termFile, file.SHA256))
+			}
 		}
 	}
+}
+
+func (t *transaction) hasUpload(id record.SessionID, hash string) bool {
+	return t.scanRow(`SELECT 1 FROM files WHERE id = ? AND +(file ->> 'sha256') = ? LIMIT 1`, []any{id[:], hash}, new(int))
 }
 
 // scanFiles runs a query for the columns position and file.

@@ -31,7 +31,7 @@ import (
 
 const (
 	// version changes with the format, and with each fix of what is stored. The index is then rebuilt.
-	version      = "v8"
+	version      = "v9"
 	databaseName = "index-" + version + ".sqlite"
 	// pragmas let a power loss undo the last transactions, together with their cursor.
 	pragmas = "_pragma=busy_timeout(120000)&_pragma=page_size(8192)&_pragma=journal_mode(wal)&_pragma=synchronous(normal)"

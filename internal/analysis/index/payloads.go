@@ -25,12 +25,14 @@ type Content struct {
 	Type string `json:"type"`
 }
 
-// Payload is a content with the selected sessions that have had it. FirstTime and HasRun are of all sessions.
+// Payload is a content with the selected sessions that have had it. FirstTime, HasRun and IsPartial are of all sessions.
 type Payload struct {
 	Content
 	Occurrence
 	// HasRun is true if a full machine has started it, or has given it to an interpreter.
 	HasRun bool `json:"ran"`
+	// IsPartial is true if it has been uploaded, and each of those uploads was partial.
+	IsPartial bool `json:"partial,omitempty"`
 }
 
 type fileHash = [sha256.Size]byte
@@ -138,7 +140,7 @@ func (c *Catalog) ListPayloads(ctx context.Context, filter Filter, listing Listi
 	payloads, contents := []Payload{}, q.findContents(request)
 	for position, tally := range listed {
 		content := contents[request.Hashes[position]]
-		payloads = append(payloads, Payload{Content: content.Content, HasRun: content.HasRun, Occurrence: Occurrence{
+		payloads = append(payloads, Payload{Content: content.Content, HasRun: content.HasRun, IsPartial: content.HasPartialUpload && !content.HasWholeUpload, Occurrence: Occurrence{
 			SessionCount: tally.SessionCount, FirstTime: time.Unix(0, tally.firstTime).UTC(), LastTime: tally.Last.GetStartTime().UTC(), Example: tally.Last,
 		}})
 	}

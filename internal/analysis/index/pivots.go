@@ -11,6 +11,7 @@ import (
 	"decoysplice/internal/analysis/sanitize"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/postgres"
 )
 
 const (
@@ -81,12 +82,12 @@ func (s *sessionState) applyPivots(activity Activity, saveText func(string)) (te
 	case event.Connect:
 		addTerm(termPersona, details.Persona)
 	case event.Client:
-		// A database client chooses the names of its own properties, so a fingerprint counts only in the proxy's form.
-		if hassh := details.Properties["hassh"]; details.Properties["user"] == "" && len(hassh) <= maxFingerprintSize {
+		// Releases up to 5e986ed4 did not set HasClientNames, so a fingerprint also needs the proxy's form.
+		if hassh := details.GetProxyProperty("hassh"); details.Properties["user"] == "" && s.Protocol != postgres.Name && len(hassh) <= maxFingerprintSize {
 			s.HASSH = max(s.HASSH, hassh)
 			addTerm(termHASSH, hassh)
 		}
-		if ja4 := details.Properties["ja4"]; len(details.Properties) == 1 && len(ja4) <= maxFingerprintSize {
+		if ja4 := details.GetProxyProperty("ja4"); len(details.Properties) == 1 && len(ja4) <= maxFingerprintSize {
 			s.JA4 = max(s.JA4, ja4)
 			addTerm(termJA4, ja4)
 		}

@@ -33,11 +33,19 @@ type legHistory struct {
 	// EmulatedFiles holds the sorted results of hashFileVersion for the files that an emulator has reported.
 	EmulatedFiles []uint64     `json:"emulated_files,omitempty"`
 	StoredPaths   []storedPath `json:"stored_paths,omitempty"`
+	// ReplayedInputCounts has the event.Commit.ReplayedInputCount of legs, by their number.
+	ReplayedInputCounts map[int]int `json:"replayed_input_counts,omitempty"`
 }
 
 // addPromotions reports whether activities promote a leg whose reports have been skipped.
 func (h *legHistory) addPromotions(activities []Activity) (hasSkipped bool) {
 	for _, activity := range activities {
+		if commit, _ := activity.Event.(event.Commit); commit.ReplayedInputCount > 0 {
+			if h.ReplayedInputCounts == nil {
+				h.ReplayedInputCounts = map[int]int{}
+			}
+			h.ReplayedInputCounts[commit.Leg] = max(h.ReplayedInputCounts[commit.Leg], commit.ReplayedInputCount)
+		}
 		if leg, isPromotion := event.FindPromotedLeg(activity.Event); isPromotion && !h.isPromoted(leg) {
 			h.Promoted = append(h.Promoted, leg)
 			slices.SortFunc(h.Promoted, event.Leg.Compare)
@@ -72,7 +80,7 @@ func hashFileVersion(change event.FileChange) uint64 {
 // IsHidden reports whether details comes from a leg that has not been promoted, or
 // is a file that the emulator has reported and a replay has written again.
 func (s Summary) IsHidden(details event.Event) bool {
-	if change, isChange := details.(event.FileChange); isChange && s.Reports != nil && !change.IsEmulated && change.Cause.Input == 0 {
+	if change, isChange := details.(event.FileChange); isChange && s.Reports != nil && !change.IsEmulated && change.Cause.Input <= s.Reports.ReplayedInputCounts[change.Cause.Leg] {
 		if _, isReplayed := slices.BinarySearch(s.Reports.EmulatedFiles, hashFileVersion(change)); isReplayed {
 			return true
 		}

@@ -102,3 +102,13 @@ func TestReportsOfAnEarlierReleaseAreAllShown(t *testing.T) {
 	appendEvents(program, event.Discard{Decoy: "full-1"}, program)
 	requireFeed(t, x, "", &Position{}, "connect", "program", "discard", "program")
 }
+
+func TestFileOfAReplayedInputIsNotShownAgain(t *testing.T) {
+	t.Parallel()
+	x, newOrigin, appendEvents := startContestedLog(t)
+	commit := newCommit(1)
+	commit.ReplayedInputCount = 2
+	appendEvents(event.FileChange{Origin: newOrigin(0, 0), Path: "/file", SHA256: "a", IsEmulated: true}, commit,
+		event.FileChange{Origin: newOrigin(1, 2), Path: "/file", SHA256: "a"}, event.FileChange{Origin: newOrigin(1, 3), Path: "/file", SHA256: "a"})
+	requireFeed(t, x, "", &Position{}, "connect", "file_change", "commit", "file_change")
+}

@@ -115,6 +115,7 @@ func (t *transaction) deleteBlock(block int64) {
 	t.executeQuery(`DELETE FROM entry_groups WHERE number >= ? AND number < ?`, block*blockSize/entryGroupSize, (block+1)*blockSize/entryGroupSize)
 	t.executeQuery(`DELETE FROM templates WHERE block = ?`, block)
 	t.executeQuery(`DELETE FROM digests WHERE block = ?`, block)
+	t.executeQuery(`DELETE FROM runs WHERE block = ?`, block)
 	t.executeQuery(`DELETE FROM long_texts WHERE block = ?`, block)
 	t.executeQuery(`DELETE FROM postings WHERE block = ?`, block)
 	t.executeQuery(`DELETE FROM blocks WHERE block = ?`, block)

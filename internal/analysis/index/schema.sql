@@ -25,6 +25,7 @@ CREATE INDEX IF NOT EXISTS aborts_by_time ON aborts (time);
 -- The token tells a row from one that had its position before a power loss or a restore.
 CREATE TABLE IF NOT EXISTS files (position INTEGER PRIMARY KEY AUTOINCREMENT, id BLOB, file_number INTEGER, file TEXT NOT NULL,
     token TEXT NOT NULL DEFAULT (hex(randomblob(8))), UNIQUE (id, file_number));
+CREATE INDEX IF NOT EXISTS files_by_hash ON files (file ->> 'sha256', file ->> 'partial');
 
 -- Sessions with upload data before the upload cursor, whose end has not been processed.
 CREATE TABLE IF NOT EXISTS open_uploads (id BLOB PRIMARY KEY) WITHOUT ROWID;
@@ -55,7 +56,11 @@ CREATE TABLE IF NOT EXISTS entry_groups (number INTEGER PRIMARY KEY, entries BLO
 CREATE TABLE IF NOT EXISTS templates (hash INTEGER PRIMARY KEY, block INTEGER NOT NULL, text BLOB NOT NULL);
 CREATE INDEX IF NOT EXISTS templates_by_block ON templates (block);
 
--- Each time that the session with that number has stored a content at a path, or has run a path. Then content is empty.
+-- The SHA-256 of each file that has run, with its newest block.
+CREATE TABLE IF NOT EXISTS runs (hash TEXT PRIMARY KEY, block INTEGER NOT NULL) WITHOUT ROWID;
+CREATE INDEX IF NOT EXISTS runs_by_block ON runs (block);
+
+-- Each time that the session with that number has stored a content at a path, or has run a path without a hash. Then content is empty.
 CREATE TABLE IF NOT EXISTS path_uses (number INTEGER, path INTEGER, time INTEGER, content TEXT, machine INTEGER NOT NULL,
     PRIMARY KEY (number, path, time, content)) WITHOUT ROWID;
 CREATE INDEX IF NOT EXISTS path_uses_by_path ON path_uses (machine, path, content, time);

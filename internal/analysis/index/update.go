@@ -152,9 +152,7 @@ func (t *transaction) indexMachineActivity(state *sessionState, activity Activit
 	case event.Program:
 		words := append([]string{details.Path}, details.Arguments[min(1, len(details.Arguments)):]...)
 		commands.addCommand(state.number, normalizeCommand(strings.Join(words, " ")))
-		for _, path := range listRunPaths(details) {
-			t.savePathUse(state, path, "", activity.Time)
-		}
+		t.saveRuns(state, details, activity.Time)
 	case event.FileData:
 		t.saveFileType(details, state.number/blockSize)
 	case event.FileChange:
@@ -183,7 +181,9 @@ func (t *transaction) applyToSession(state *sessionState, activities []Activity,
 			continue
 		}
 		if inside, isInside := activity.Event.(event.Activity); isInside {
-			state.MachineTime = max(state.MachineTime, activity.Time.Unix())
+			if state.MachineTime = max(state.MachineTime, activity.Time.Unix()); activity.isOwn() {
+				state.HighestSequence = max(state.HighestSequence, activity.Sequence)
+			}
 			if state.Legs.addReport(inside) {
 				terms = append(append(terms, t.indexMachineActivity(state, activity, commands)...), state.applyPivots(activity, saveText)...)
 			}

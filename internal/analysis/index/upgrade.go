@@ -9,7 +9,7 @@ import (
 )
 
 // outdatedDatabaseNames has those of earlier releases, newest first.
-var outdatedDatabaseNames = []string{"index-v7.sqlite", "index-v6.sqlite", "index-v5.sqlite", "index-v4.sqlite", "index-v3.sqlite", "index-v2.sqlite"}
+var outdatedDatabaseNames = []string{"index-v8.sqlite", "index-v7.sqlite", "index-v6.sqlite", "index-v5.sqlite", "index-v4.sqlite", "index-v3.sqlite", "index-v2.sqlite"}
 
 // replaceOutdated deletes the files of earlier releases, unless a process still uses the index.
 // It keeps what their consumers' positions refer to. All else is read from the log again.

@@ -2,11 +2,15 @@ package index
 
 import (
 	"cmp"
+	"maps"
 	"path"
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"decoysplice/internal/analysis/upload"
+	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol/event"
 )
 
@@ -35,7 +39,7 @@ func (h *legHistory) addStoredPath(change event.FileChange, unixNanoseconds int6
 // CorrectName returns file with the path at which a decoy has stored its content, unless that agrees
 // with its name. Neither a command's text nor the scp protocol says reliably where the data goes.
 func (s Summary) CorrectName(file upload.File) upload.File {
-	if s.Reports == nil || file.Method != upload.MethodStdin && file.Method != upload.MethodSCP {
+	if s.Reports == nil || !hasGuessedName(file) {
 		return file
 	}
 	var best *storedPath
@@ -54,4 +58,41 @@ func (s Summary) CorrectName(file upload.File) upload.File {
 		file.Name = best.Path
 	}
 	return file
+}
+
+// renameFiles follows listActivities, whose results are among activities. It returns a retraction and a
+// replacement for each upload that the consumer has read under a name which the reports in activities correct.
+func (h *fileHistory) renameFiles(t *transaction, activities []Activity) (added []Activity) {
+	findState, reportingIDs := t.newStateCache(), map[record.SessionID]bool{}
+	hashName := func(file upload.File) uint32 {
+		return uint32(xxhash.Sum64String(findState(file.Session).CorrectName(file).Name)) | 1
+	}
+	for _, activity := range activities {
+		_, isPromotion := event.FindPromotedLeg(activity.Event)
+		if _, isReport := activity.Event.(event.FileChange); (isReport || isPromotion) && len(h.Versions) > 0 {
+			reportingIDs[activity.SessionID] = true
+		} else if file := activity.File; file != nil && hasGuessedName(*file) {
+			if version, isKnown := h.Versions[getVersionKey(*file)]; isKnown {
+				version.NameHash = hashName(*file)
+				h.Versions[getVersionKey(*file)] = version
+			}
+		}
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(reportingIDs), record.SessionID.Compare) {
+		for _, file := range t.listFiles(id) {
+			version := h.Versions[getVersionKey(file)]
+			if version.NameHash == 0 || version.Time != file.Time.UnixNano() || version.NameHash == hashName(file) {
+				continue
+			}
+			retraction := event.Retraction{Time: version.getEventTime(), IsUpload: true}
+			version.NameHash, version.Delay = hashName(file), version.Delay+2*eventTimeResolution
+			h.Versions[getVersionKey(file)] = version
+			added = append(added, Activity{SessionID: id, Time: version.getEventTime(), Event: retraction}, Activity{SessionID: id, Time: version.getEventTime(), File: &file})
+		}
+	}
+	return added
+}
+
+func hasGuessedName(file upload.File) bool {
+	return file.Method == upload.MethodStdin || file.Method == upload.MethodSCP
 }

@@ -93,7 +93,7 @@ func DescribeFile(file upload.File) string {
 func describeClient(client event.Client) string {
 	var properties []string
 	for _, name := range slices.Sorted(maps.Keys(client.Properties)) {
-		if value := client.Properties[name]; name == "version" {
+		if value := client.Properties[name]; name == "version" && !client.HasClientNames {
 			properties = slices.Insert(properties, 0, value)
 		} else if !isSSHList(name, client) {
 			properties = append(properties, name+" "+value)
@@ -104,7 +104,7 @@ func describeClient(client event.Client) string {
 
 // isSSHList reports whether a property lists algorithms, which the HASSH summarizes.
 func isSSHList(name string, client event.Client) bool {
-	return client.Properties["hassh"] != "" && (strings.HasSuffix(name, "_algorithms") || name == "languages")
+	return client.GetProxyProperty("hassh") != "" && (strings.HasSuffix(name, "_algorithms") || name == "languages")
 }
 
 // quoteUser keeps a name apart from the credential that follows it.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"decoysplice/internal/base/exactjson"
@@ -43,6 +44,9 @@ var eventDecoders = map[string]func([]byte) (event.Event, error){
 	event.ChannelSetup{}.EventName():  decodeEventAs[event.ChannelSetup],
 	event.ActivityLoss{}.EventName():  decodeEventAs[event.ActivityLoss],
 }
+
+// ListEventNames returns those that DecodeEvent knows.
+func ListEventNames() []string { return slices.Sorted(maps.Keys(eventDecoders)) }
 
 func decodeEventAs[T event.Event](encoded []byte) (event.Event, error) {
 	var details T

@@ -24,7 +24,7 @@ func (s *Sandbox) StartRecording(destination audit.Destination, causes *audit.Ca
 		initialFiles[file.Path] = file.Content
 	}
 	return audit.Start(audit.Options{
-		PID: s.process.Pid, Source: s.getSource(), BindTime: s.bindTime, InitialFiles: initialFiles, IsReplacement: s.isReplacement, Destination: destination,
+		PID: s.process.Pid, Source: s.getSource(), BootTime: s.startTime, BindTime: s.bindTime, InitialFiles: initialFiles, IsReplacement: s.isReplacement, Destination: destination,
 		GetRestoreTime: s.lateReplay.restoreTime.Load, IsDeltaTime: s.appliedDeltas.hasChangeTime, Causes: causes,
 		ProcDirectory:  audit.ProcDirectory{ListPIDs: s.procDirectory.listPIDs, ReadFile: s.procDirectory.readFile, ReadLink: s.procDirectory.readLink},
 		OpenUpperLayer: s.openUpperLayer, IsRunningScript: func() bool { return s.scriptCount.Load() > 0 },

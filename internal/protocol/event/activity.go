@@ -42,9 +42,20 @@ type Program struct {
 	Directory string   `json:"directory"`
 	// IsTruncated is set if Arguments lacks its end.
 	IsTruncated bool `json:"truncated,omitempty"`
+	// ExecutedFiles has the executable and an interpreter's script, unless they are the image's.
+	// It is nil only in the events of releases up to 5e986ed4.
+	ExecutedFiles []ExecutedFile `json:"executed_files,omitzero"`
 	// IsReplacement is that of the slot's protocol.Binding.
 	IsReplacement bool      `json:"replacement,omitempty"`
 	CommandID     CommandID `json:"command_id,omitzero"`
+}
+
+// ExecutedFile is a file as it was at the start of a Program.
+type ExecutedFile struct {
+	// Path has its links resolved.
+	Path string `json:"path"`
+	// SHA256 is empty past the recorder's limit.
+	SHA256 string `json:"sha256,omitempty"`
 }
 
 var interpreterName = regexp.MustCompile(`^(?:(?:ba|da|a|k|z)?sh|busybox|python|perl|php|ruby|node|lua|java)[\d.]*$`)

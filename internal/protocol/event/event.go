@@ -39,6 +39,16 @@ func (c Close) IsLate() bool { return c.Reason == "proxy_lost" || c.Reason == "p
 // Client describes the attacker's software: version line, HASSH, parameters.
 type Client struct {
 	Properties map[string]string `json:"properties"`
+	// HasClientNames is set if the client has chosen the names of Properties.
+	HasClientNames bool `json:"client_names,omitempty"`
+}
+
+// GetProxyProperty returns the value of a property that the proxy has named, such as a fingerprint.
+func (c Client) GetProxyProperty(name string) string {
+	if c.HasClientNames {
+		return ""
+	}
+	return c.Properties[name]
 }
 
 // Secret holds key material that decrypts the session's wire records.
@@ -116,6 +126,8 @@ type Commit struct {
 	Cause string `json:"cause"`
 	// VerifiedCount is the number of exchanges that Decoy was verified against.
 	VerifiedCount int `json:"verified_count"`
+	// ReplayedInputCount is the highest Cause.Input of the leg that an earlier primary has also received.
+	ReplayedInputCount int `json:"replayed_input_count,omitempty"`
 }
 
 // Causes of a Commit.

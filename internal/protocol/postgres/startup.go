@@ -214,7 +214,7 @@ func (h *handshake) parseParameters(packet *sqlwire.Cursor, isNewerVersion bool)
 	if len(packet.PeekRest()) != 1 {
 		return protocol.Login{}, newFatal(codeProtocolViolation, "postmaster.c:2334:ProcessStartupPacket", "invalid startup packet layout: expected terminator as last byte")
 	}
-	h.host.Record(event.Client{Properties: maps.Clone(parameters)})
+	h.host.Record(event.Client{Properties: maps.Clone(parameters), HasClientNames: true})
 	if isNewerVersion || extensions != nil {
 		if err := h.send(EncodeFrame(TypeNegotiateVersion, EncodeInt(protocolVersion, 4), EncodeInt(len(extensions), 4), EncodeStrings(extensions...))); err != nil {
 			return protocol.Login{}, err

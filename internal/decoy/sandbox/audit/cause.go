@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
@@ -22,6 +23,9 @@ type cause struct {
 // the processes that exist, and a later process inherits the label of its nearest ancestor.
 // Its zero value is ready, and it is safe for concurrent use.
 type CauseTracker struct {
+	// hasShell is set by the first session of a shell.
+	hasShell atomic.Bool
+
 	mutex  sync.Mutex
 	latest *cause
 	// processes is nil until a recording starts.
@@ -35,6 +39,9 @@ type CauseTracker struct {
 
 // SetSession attributes what follows to the login of binding.
 func (t *CauseTracker) SetSession(binding protocol.Binding) {
+	if binding.Protocol == shell.Protocol {
+		t.hasShell.Store(true)
+	}
 	t.beginCause(&cause{sessionID: binding.SessionID, Cause: event.Cause{Leg: binding.Leg}}, false)
 }
 

@@ -37,7 +37,8 @@ const (
 // ignoredPath matches what logins and the slots' own servers write.
 var ignoredPath = regexp.MustCompile(`^/(run/(utmp|sshd\.pid|motd\.dynamic(\.new)?)|var/log/(wtmp|lastlog|postgresql/.*\.log)|var/spool/postfix/.*|` +
 	`dev/shm/PostgreSQL\.\d+|run/postgresql/(\.s\.PGSQL\.\d+\.lock|\d+-main\.pid)|` +
-	`var/lib/postgresql/\d+/main/((base|global|pg_\w+)/.*|postmaster\.(pid|opts))|var/lib/mysql/((ib|aria_log|ddl_recovery)[^/]*|.*\.(ibd|frm|opt|M[AY][DI])))$`)
+	`var/lib/postgresql/\d+/main/((base|global|pg_\w+)/.*|postmaster\.(pid|opts))|` +
+	`var/lib/mysql/((ib|aria_log|ddl_recovery)[^/]*|.*\.(ibd|frm|opt|par|CSM|M[AY][DI])|mysql/(general|slow)_log\.CSV)|tmp/#sql-?[\w-]+\.(frm|M[AY][DI]))$`)
 
 // serverPath matches what the late start of a server writes, and the hashes of the persona's passwords.
 var serverPath = regexp.MustCompile(`^/((var/lib/(postgresql|mysql)|run/mysqld|etc/(ssh|pam\.d))/|tmp/#\d+$|etc/shadow$)`)
@@ -54,6 +55,11 @@ type fileVersion struct {
 	changeTime unix.StatxTimestamp
 	// isProvisional marks a version that may not have run. It is reported only if the file has lost its content.
 	isProvisional bool
+	// isInherited is the result of Recorder.isInherited, unless a process has written or moved the file.
+	isInherited bool
+	// unobservedTime is the file's modification time, under the same condition.
+	unobservedTime *time.Time
+	birthTime      unix.StatxTimestamp
 }
 
 // pathHistory describes the latest recorded version of a path.
@@ -147,7 +153,7 @@ func (r *Recorder) reportUnreadVersions(unread map[string]fileVersion) {
 }
 
 func describeVersion(file writtenFile, path string, status *unix.Statx_t) fileVersion {
-	return fileVersion{id: getFileID(status), changeTime: status.Ctime, change: event.FileChange{
+	return fileVersion{id: getFileID(status), changeTime: status.Ctime, birthTime: status.Btime, change: event.FileChange{
 		Origin: file.origin, Path: path, Size: int64(status.Size), Mode: fmt.Sprintf("%04o", status.Mode&^unix.S_IFMT), IsDeleted: status.Nlink == 0,
 		URL: selectURL(file.urls, path),
 	}}
@@ -160,6 +166,9 @@ func (r *Recorder) readVersion(file writtenFile, path string, isProvisional bool
 	}
 	version := describeVersion(file, path, status)
 	version.isProvisional, version.change.Omission = isProvisional, r.reserveContent(status)
+	if !file.hasWriter {
+		version.isInherited, version.unobservedTime = r.isInherited(status), new(convertTime(status.Mtime))
+	}
 	if version.change.Omission == "" {
 		version.content, _ = io.ReadAll(io.NewSectionReader(file, 0, version.change.Size)) // the file may have shrunk
 		version.change.Size = int64(len(version.content))
@@ -221,11 +230,20 @@ func (r *Recorder) scanDirectory(root *os.Root, directoryName, prefix string, is
 			r.scanDirectory(root, name, prefix, isFinal)
 		case entry.Type().IsRegular() && !ignoredPath.MatchString(path.Join(prefix, name)):
 			file, err := root.OpenFile(name, readFlags, 0)
-			if err == nil && r.isNewChange(convertTime(getStatus(file).Ctime)) && !r.isWatchedWrite(getStatus(file)) {
-				r.recordFile(writtenFile{File: file, origin: origin}, path.Join(prefix, name), isFinal)
+			if err == nil {
+				r.recordScannedFile(writtenFile{File: file, origin: origin}, path.Join(prefix, name), isFinal)
+				file.Close()
 			}
-			file.Close()
 		}
+	}
+}
+
+func (r *Recorder) recordScannedFile(file writtenFile, path string, isFinal bool) {
+	status := getStatus(file.File)
+	switch {
+	case r.hasInheritedPath(fileVersion{change: event.FileChange{Path: path}, isInherited: r.isInherited(status), birthTime: status.Btime}):
+	case r.isNewChange(convertTime(status.Ctime)) && !r.isWatchedWrite(status):
+		r.recordFile(file, path, isFinal)
 	}
 }
 
@@ -246,7 +264,13 @@ func (r *Recorder) recordFile(file writtenFile, path string, isFinal bool) {
 }
 
 func (r *Recorder) reportVersion(version fileVersion) {
+	if r.hasInheritedPath(version) {
+		return
+	}
 	change, previous := version.change, r.history[version.change.Path]
+	if version.unobservedTime != nil && !r.watchTime.IsZero() && !version.unobservedTime.After(r.watchTime) {
+		change.Origin = r.startOrigin
+	}
 	current := pathHistory{hash: fmt.Sprint(change.Size), changeTime: version.changeTime, versionCount: previous.versionCount}
 	if change.Omission == "" {
 		change.SHA256 = computeHash(version.content)

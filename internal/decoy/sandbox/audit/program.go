@@ -63,7 +63,7 @@ func (r *Recorder) addProgram(executable *os.File, threadID int) {
 		return
 	}
 	started := r.options.Causes.findCause(threadID, nil)
-	program := event.Program{Origin: r.buildOrigin(started), Path: getPath(executable), IsTruncated: true, IsReplacement: r.options.IsReplacement}
+	program := event.Program{Origin: r.buildOrigin(started), Path: getPath(executable), IsTruncated: true, IsReplacement: r.options.IsReplacement, ExecutedFiles: []event.ExecutedFile{}}
 	program.Directory, _ = os.Readlink(directory + "cwd") // empty if it is too long
 	switch call.number {
 	case unix.SYS_EXECVE:
@@ -72,8 +72,11 @@ func (r *Recorder) addProgram(executable *os.File, threadID int) {
 		program.Arguments, program.IsTruncated = readArguments(directory, call.third)
 	}
 	if !loginPrograms[strings.Join(program.Arguments, " ")] || !r.options.Causes.processes.isInSessionOfSSHD(threadID) {
-		r.preserveUnreadFile(writtenFile{File: executable, origin: program.Origin}, false)
-		r.preserveInputFiles(program, threadID)
+		if shellPath.MatchString(program.Path) {
+			r.watchReads()
+		}
+		r.addExecutedFile(&program, executable)
+		r.preserveInputFiles(&program, threadID)
 		r.queueProgram(program, threadID, started)
 	}
 }

@@ -32,6 +32,8 @@ type Options struct {
 	PID int
 	// Source is a result of fairshare.GetSourceKey.
 	Source netip.Addr
+	// Files that are older than BootTime are the image's.
+	BootTime time.Time
 	// Files that are older than BindTime, or have the content in InitialFiles, are not the visit's.
 	BindTime     time.Time
 	InitialFiles map[string]string
@@ -65,6 +67,8 @@ type writtenFile struct {
 	origin event.Origin
 	// urls holds those in the arguments of the writer.
 	urls []string
+	// hasWriter is set if origin is that of a process that has written or moved the file.
+	hasWriter bool
 }
 
 // startedProgram is what the files of a process need after it has exited.
@@ -81,6 +85,10 @@ type Recorder struct {
 	mounts         map[string]*os.File
 	mountPoints    sync.Map // mount id to path
 	readVersions   versionCache
+	executedHashes hashCache
+	readWatchOnce  sync.Once
+	// startOrigin is that of the files which a replay has written before watchTime.
+	startOrigin    event.Origin
 	openUpperLayer func() (*os.File, error)
 	programLimiter *rate.Limiter
 	contentSize    atomic.Uint64
@@ -99,6 +107,8 @@ type Recorder struct {
 	// The worker owns these fields.
 	history   map[string]pathHistory
 	fileCount int
+	// inheritedPaths has the birth time of each inherited file at the first scan.
+	inheritedPaths map[string]unix.StatxTimestamp
 	// watchTime follows the start of the watch, and is zero after the first scan. That scan
 	// leaves a later write to its close, since the file may be incomplete.
 	watchTime time.Time
@@ -108,6 +118,7 @@ type Recorder struct {
 	recentPrograms map[int]startedProgram // by thread id
 	programs       []event.Program
 	written        map[fileID]writtenFile // nil after Close
+	moved          []movedFile
 	preserved      []fileVersion
 	preservedSize  int
 	unread         map[string]fileVersion // by path, without content
@@ -131,7 +142,9 @@ func Start(options Options) (*Recorder, error) {
 		programLimiter: rate.NewLimiter(programRate, programBurst), wakeups: make(chan struct{}, 1),
 		flushRequests: make(chan chan struct{}), workerFinished: make(chan struct{}), unread: map[string]fileVersion{},
 		history: map[string]pathHistory{}, recentCalls: map[int]systemCall{}, recentPrograms: map[int]startedProgram{}, written: map[fileID]writtenFile{},
+		executedHashes: hashCache{hashes: map[hashedVersion]string{}}, inheritedPaths: map[string]unix.StatxTimestamp{},
 	}
+	r.startOrigin = r.getUnknownOrigin()
 	options.Causes.startLabeling(newProcessTree(options.ProcDirectory, options.PID))
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	for _, name := range append([]string{"."}, tmpfsPaths...) {
@@ -139,6 +152,9 @@ func Start(options Options) (*Recorder, error) {
 			r.Close()
 			return nil, fmt.Errorf("watch the mount %q: %w", name, err)
 		}
+	}
+	if options.Causes.hasShell.Load() {
+		r.watchReads()
 	}
 	r.watchTime = GetFileClock()
 	return r, nil
@@ -195,7 +211,7 @@ func (r *Recorder) attributeWrite(file *os.File, processID int) writtenFile {
 	r.mutex.Lock()
 	started := r.recentPrograms[processID]
 	r.mutex.Unlock()
-	return writtenFile{File: file, origin: r.buildOrigin(r.options.Causes.findCause(processID, started.cause)), urls: started.urls}
+	return writtenFile{File: file, origin: r.buildOrigin(r.options.Causes.findCause(processID, started.cause)), urls: started.urls, hasWriter: true}
 }
 
 // Publish reports what has been recorded and all that follows.
@@ -269,6 +285,8 @@ func (r *Recorder) reportFiles(isFinal bool) {
 	r.mutex.Lock()
 	preserved, written, unread, needsScan := r.preserved, r.written, r.unread, r.needsScan || isFinal
 	r.preserved, r.preservedSize, r.written, r.unread, r.needsScan = nil, 0, map[fileID]writtenFile{}, map[string]fileVersion{}, false
+	moved := r.moved
+	r.moved = nil
 	r.mutex.Unlock()
 	for _, version := range preserved {
 		if !r.isRedundant(version, written) {
@@ -279,13 +297,14 @@ func (r *Recorder) reportFiles(isFinal bool) {
 		r.recordFile(file, r.getPath(file.File), isFinal)
 		file.Close()
 	}
-	if needsScan {
+	r.reportMovedFiles(moved, isFinal)
+	if !r.watchTime.IsZero() {
+		r.scanMounts(isFinal)
 		r.watchTime = time.Time{}
 	}
-	if needsScan || !r.watchTime.IsZero() {
+	if needsScan {
 		r.scanMounts(isFinal)
 	}
-	r.watchTime = time.Time{}
 	r.reportUnreadVersions(unread)
 	r.reportLoss()
 }
@@ -325,5 +344,8 @@ func (r *Recorder) Close() {
 	for _, file := range r.written {
 		file.Close()
 	}
-	r.written = nil
+	for _, file := range r.moved {
+		file.Close()
+	}
+	r.written, r.moved = nil, nil
 }

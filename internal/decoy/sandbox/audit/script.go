@@ -49,29 +49,53 @@ func (r *Recorder) openPath(name string) *os.File {
 	return r.openRegularFile(descriptor, err)
 }
 
-// preserveInputFiles takes the first file among an interpreter's arguments, or else its standard input, for its script.
+// preserveInputFiles takes the first operand of an interpreter, or else its standard input, for its script.
 // Any other file may be passed on to an interpreter, as in "cat FILE | sh", or be the script of one under another name.
-func (r *Recorder) preserveInputFiles(program event.Program, threadID int) {
-	arguments := program.Arguments[:min(1+inputFileLimit, len(program.Arguments))]
-	isShellApplet := func(argument string) bool { return strings.HasSuffix(argument, "sh") }
-	needsScript := program.IsInterpreter() && (path.Base(program.Path) != "busybox" || slices.ContainsFunc(arguments[:min(2, len(arguments))], isShellApplet))
-	preserveFile := func(file *os.File) {
-		if file == nil {
-			return
+func (r *Recorder) preserveInputFiles(program *event.Program, threadID int) {
+	arguments := program.Arguments[min(1, len(program.Arguments)):min(1+inputFileLimit, len(program.Arguments))]
+	needsScript, readsInput := program.IsInterpreter(), false
+	if path.Base(program.Path) == "busybox" && len(program.Arguments) > 0 && !strings.HasSuffix(program.Arguments[0], "sh") {
+		if needsScript = len(arguments) > 0 && strings.HasSuffix(arguments[0], "sh"); needsScript {
+			arguments = arguments[1:]
 		}
-		defer file.Close()
-		if status := getStatus(file); (needsScript || status.Size <= smallFileSize) && !r.isServerFile(r.getPath(file), status) {
-			r.preserveUnreadFile(writtenFile{File: file, origin: program.Origin}, !needsScript)
-		}
-		needsScript = false
 	}
-	for _, name := range arguments[min(1, len(arguments)):] {
-		if needsScript = needsScript && !program.IsInlineOption(name); !path.IsAbs(name) {
-			name = program.Directory + "/" + name
+	isShell, isMove := shellPath.MatchString(program.Path), path.Base(program.Path) == "mv"
+	preserveFile := func(file *os.File, isScript, isMoved bool) {
+		switch status := getStatus(file); {
+		case isScript:
+			r.addExecutedFile(program, file)
+			needsScript = false
+		case r.isServerFile(r.getPath(file), status):
+			isMoved = false
+		case status.Size <= smallFileSize:
+			r.preserveUnreadFile(writtenFile{File: file, origin: program.Origin}, true)
 		}
-		preserveFile(r.openPath(name))
+		if isMoved {
+			r.preserveMovedFile(writtenFile{File: file, origin: program.Origin, hasWriter: true})
+		} else {
+			file.Close()
+		}
 	}
-	preserveFile(r.openRegularFile(unix.Open(fmt.Sprintf("/proc/%d/fd/0", threadID), pathFlags, 0)))
+	for index, name := range arguments {
+		needsScript = needsScript && (readsInput || !program.IsInlineOption(name) && (!isShell || name != "-n"))
+		readsInput = readsInput || isShell && name == "-s" || slices.Contains([]string{"-", "/dev/stdin"}, name)
+		filePath := name
+		if !path.IsAbs(name) {
+			filePath = program.Directory + "/" + name
+		}
+		if file := r.openPath(filePath); file != nil {
+			preserveFile(file, needsScript && !readsInput, isMove)
+		} else if !readsInput && !isOption(name) && (index == 0 || !isOption(arguments[index-1])) {
+			needsScript = false // The script does not exist.
+		}
+	}
+	if file := r.openRegularFile(unix.Open(fmt.Sprintf("/proc/%d/fd/0", threadID), pathFlags, 0)); file != nil {
+		preserveFile(file, needsScript, false)
+	}
+}
+
+func isOption(argument string) bool {
+	return strings.HasPrefix(argument, "-") || strings.HasPrefix(argument, "+")
 }
 
 // preserveUnreadFile reads file now, if the visit has changed it since its last read.
@@ -82,7 +106,7 @@ func (r *Recorder) preserveUnreadFile(file writtenFile, isProvisional bool) {
 	defer r.mutex.Unlock()
 	pending, isPending := r.written[getFileID(status)]
 	if file.origin.Cause.Input = 0; isPending {
-		file.origin, file.urls = pending.origin, pending.urls
+		file.origin, file.urls, file.hasWriter = pending.origin, pending.urls, true
 	}
 	isChanged := isPending || !changeTime.Before(r.options.BindTime) && r.isNewChange(changeTime)
 	if !isChanged || r.readVersions.hasVersion(status) || isProvisional && r.hasProvisionalVersionLocked(status) {
