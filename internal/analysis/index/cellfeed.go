@@ -49,12 +49,13 @@ func (p Position) divide(names []string) map[string]Position {
 		}
 	}
 	for _, name := range names {
+		partName := name
 		for _, formerName := range slices.Sorted(maps.Keys(former)) {
 			part, isKnown := parts[name]
 			if !isKnown {
-				part = former[formerName]
+				part, partName = former[formerName], formerName
 			}
-			part.Cursor = part.Cursor.Union(former[formerName].Cursor)
+			part.mergeFormer(partName, former[formerName], formerName)
 			parts[name] = part
 		}
 	}

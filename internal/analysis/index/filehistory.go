@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"decoysplice/internal/analysis/upload"
+	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol/event"
 )
 
@@ -28,6 +29,8 @@ type fileHistory struct {
 	// Versions describes the files that later records can still change, by the digest of their session
 	// and number. It is replaced, never modified.
 	Versions map[uint64]fileVersion `json:"versions,omitempty"`
+	// Former has the cells that have been merged, by the tag of their sessions. It is replaced, never modified.
+	Former map[record.CellTag]formerFiles `json:"former,omitempty"`
 	// IsRereading is set until the consumer has reached the end of a rebuilt index.
 	IsRereading bool `json:"rereading,omitempty"`
 	// PreviousGeneration and PreviousPosition are those of the Position before the last rebuild.
@@ -92,7 +95,7 @@ func (h *fileHistory) selectUnread(files []upload.File) (unread []upload.File) {
 	h.Recent = recent
 	for _, file := range files {
 		digest, dueTime := identifyFile(file)
-		if (h.IsRereading || recent[digest] != 0) && h.hasRead(file) {
+		if (h.IsRereading || recent[digest] != 0 || h.hasReadInFormerCell(file)) && h.hasRead(file) {
 			continue
 		}
 		unread = append(unread, file)
@@ -108,7 +111,16 @@ func (h *fileHistory) hasRead(file upload.File) bool {
 		return false
 	}
 	digest, dueTime := identifyFile(file)
-	return dueTime < h.ReadTime || h.Recent[digest] != 0
+	return dueTime < h.ReadTime || h.Recent[digest] != 0 || h.hasReadInFormerCell(file)
+}
+
+func (h *fileHistory) hasReadInFormerCell(file upload.File) bool {
+	former, isMerged := h.Former[file.Session.GetCellTag()]
+	if !isMerged {
+		return false
+	}
+	digest, dueTime := identifyFile(file)
+	return dueTime < former.ReadTime || former.Recent[digest] != 0
 }
 
 // identifyFile returns the key and the value of file in fileHistory.Recent.
@@ -125,5 +137,11 @@ func (h *fileHistory) markEnd(hashTime time.Time) {
 	if hashTime.Unix() >= h.ReadTime {
 		h.ReadTime, h.IsRereading = hashTime.Unix(), false
 		maps.DeleteFunc(h.Recent, func(_ uint64, dueTime int64) bool { return dueTime < h.ReadTime })
+		h.Former = maps.Clone(h.Former)
+		for tag, former := range h.Former {
+			if h.ReadTime-former.ReadTime > int64(maxLateCloseDelay/time.Second) { // The index has long had that cell's files.
+				h.Former[tag] = formerFiles{ReadTime: former.ReadTime}
+			}
+		}
 	}
 }

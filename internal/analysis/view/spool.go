@@ -4,7 +4,9 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
+	"io"
 	"os"
 	"time"
 
@@ -76,18 +78,24 @@ type spool struct {
 
 // spoolFile holds the result of one read.
 type spoolFile struct {
-	// file is unlinked, and holds the payloads.
-	file    *os.File
-	entries map[record.SessionID][]spooledEntry
+	// file is unlinked, and holds a spoolHeader and the payload of each entry.
+	file *os.File
+	// extents has the parts of file with each session's entries.
+	extents map[record.SessionID][]extent
 	// incomplete is nil or wraps reader.ErrIncomplete.
 	incomplete error
 }
 
-// spooledEntry has its payload in spoolFile.file.
-type spooledEntry struct {
-	reader.Entry
-	offset int64
-	size   int
+type extent struct{ offset, size int64 }
+
+// spoolHeader has the other fields of a reader.Entry, without its copies.
+type spoolHeader struct {
+	Session                record.SessionID
+	Sequence, MissingCount uint64
+	UnixNanoseconds, Size  int64
+	Epoch                  uint16
+	Type                   record.Type
+	IsEndUnknown           bool
 }
 
 func (f *spoolFile) copyRecords(ctx context.Context, log Log, filter record.Filter) (err error) {
@@ -97,17 +105,25 @@ func (f *spoolFile) copyRecords(ctx context.Context, log Log, filter record.Filt
 	if err := os.Remove(f.file.Name()); err != nil {
 		return err
 	}
-	f.entries = map[record.SessionID][]spooledEntry{}
+	f.extents = map[record.SessionID][]extent{}
 	buffered, offset := bufio.NewWriter(f.file), int64(0)
 	err = log.Read(ctx, filter, func(entry reader.Entry) error {
-		id, payload := entry.Session, entry.Payload
+		id := entry.Session
 		if filter.BySubject {
 			id, _ = entry.FindSubject()
 		}
-		entry.Payload, entry.Copies = nil, nil
-		f.entries[id] = append(f.entries[id], spooledEntry{Entry: entry, offset: offset, size: len(payload)})
-		offset += int64(len(payload))
-		_, err := buffered.Write(payload)
+		header := spoolHeader{
+			Session: entry.Session, Sequence: entry.Sequence, MissingCount: entry.MissingCount, UnixNanoseconds: entry.Time.UnixNano(),
+			Size: int64(len(entry.Payload)), Epoch: entry.Epoch, Type: entry.Type, IsEndUnknown: entry.IsEndUnknown,
+		}
+		extents, size := f.extents[id], int64(binary.Size(header))+header.Size
+		if len(extents) == 0 || extents[len(extents)-1].offset+extents[len(extents)-1].size < offset {
+			extents = append(extents, extent{offset: offset})
+		}
+		extents[len(extents)-1].size += size
+		f.extents[id], offset = extents, offset+size
+		_ = binary.Write(buffered, binary.NativeEndian, header) // The next write returns its error.
+		_, err := buffered.Write(entry.Payload)
 		return err
 	})
 	if errors.Is(err, reader.ErrIncomplete) {
@@ -125,14 +141,32 @@ func (s *spool) Read(ctx context.Context, filter record.Filter, visit func(reade
 	if source.file == nil {
 		return s.Log.Read(ctx, filter, visit)
 	}
-	for _, spooled := range source.entries[filter.Sessions[0]] {
-		spooled.Payload = make([]byte, spooled.size)
-		if _, err := source.file.ReadAt(spooled.Payload, spooled.offset); err != nil {
-			return err
-		}
-		if err := cmp.Or(visit(spooled.Entry), ctx.Err()); err != nil {
-			return err
+	buffered := bufio.NewReader(nil)
+	for _, part := range source.extents[filter.Sessions[0]] {
+		for buffered.Reset(io.NewSectionReader(source.file, part.offset, part.size)); ; {
+			entry, err := readSpooledEntry(buffered)
+			if errors.Is(err, io.EOF) {
+				break
+			}
+			if err == nil {
+				err = cmp.Or(visit(entry), ctx.Err())
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return source.incomplete
+}
+
+func readSpooledEntry(input io.Reader) (reader.Entry, error) {
+	var header spoolHeader
+	if err := binary.Read(input, binary.NativeEndian, &header); err != nil {
+		return reader.Entry{}, err
+	}
+	entry := reader.Entry{MissingCount: header.MissingCount, IsEndUnknown: header.IsEndUnknown, Record: record.Record{
+		Session: header.Session, Sequence: header.Sequence, Time: time.Unix(0, header.UnixNanoseconds), Epoch: header.Epoch, Type: header.Type, Payload: make([]byte, header.Size),
+	}}
+	_, err := io.ReadFull(input, entry.Payload)
+	return entry, err
 }

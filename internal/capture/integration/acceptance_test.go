@@ -10,7 +10,7 @@ import (
 	"decoysplice/internal/capture/transport"
 )
 
-func TestKnownIssueOfAnAcceptanceThatEndsWithItsNodes(t *testing.T) {
+func TestAcceptanceOutlastsItsNodes(t *testing.T) {
 	cluster, writeTime := writeOnFirstNodes(t), time.Now()
 	isMarked := func() bool {
 		log := cluster.NewReader()
@@ -28,7 +28,7 @@ func TestKnownIssueOfAnAcceptanceThatEndsWithItsNodes(t *testing.T) {
 		eraseDisks(member)
 		member.WaitForCatchUp()
 	}
-	if isMarked() {
-		t.Error("a reader sees the acceptance after each node was replaced, so the known issue is fixed")
+	if !isMarked() {
+		t.Error("a reader sees no acceptance after each node was replaced")
 	}
 }

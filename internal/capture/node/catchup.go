@@ -59,6 +59,7 @@ func (n *Node) awaitCleanPasses(ctx context.Context) bool {
 				unreachable = append(unreachable, reply.Node.Name)
 				continue
 			}
+			n.auditor.mergeAcceptance(reply.AcceptanceTime)
 			if reply.IsAdopting { // Its repair passes do not cover its archived batches yet.
 				delete(firstSeen, reply.Node)
 				continue

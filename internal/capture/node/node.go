@@ -191,6 +191,7 @@ func (n *Node) getStatus() transport.Status {
 		HasFailedDisk:        n.store.CheckVolume() != nil,
 		IsRetirementPending:  isRetirementPending,
 		LostCount:            n.auditor.countLost(),
+		AcceptanceTime:       n.auditor.getAcceptanceTime(),
 		Retiring:             stored.Retiring,
 		Drained:              n.drained.Load(),
 		StartedPass:          n.startedPass.Load(),

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"time"
 
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/capture/record"
@@ -45,12 +46,21 @@ func (n *Node) describeBatches(status *transport.Status, batches record.BatchSet
 
 func (a *auditor) mergeReplies(replies []transport.StatusReply) {
 	for _, reply := range replies {
+		a.mergeAcceptance(reply.AcceptanceTime)
 		if !reply.Released.IsEmpty() || len(reply.Releases) > 0 {
 			a.updateManifest(func(manifest *store.Manifest) {
 				manifest.Releases.AddChange(0, reply.Released)
 				manifest.Releases.AddHistory(reply.Releases)
 			})
 		}
+	}
+}
+
+func (a *auditor) mergeAcceptance(acceptanceTime time.Time) {
+	if acceptanceTime.After(a.getAcceptanceTime()) {
+		a.updateManifest(func(manifest *store.Manifest) {
+			manifest.AcceptanceTime = slices.MaxFunc([]time.Time{manifest.AcceptanceTime, acceptanceTime}, time.Time.Compare)
+		})
 	}
 }
 

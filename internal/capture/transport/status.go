@@ -46,6 +46,8 @@ type Status struct {
 	IsAdopting bool `json:"is_adopting,omitempty"`
 	// LostCount is the number of batches that the node knows to have no copy left.
 	LostCount uint64 `json:"lost_count,omitempty"`
+	// AcceptanceTime is when an operator last accepted a loss, on any node that this one has heard of.
+	AcceptanceTime time.Time `json:"acceptance_time,omitzero"`
 	// HasFailedDisk is true while the disk fails writes or hangs. Its copies do not count then.
 	HasFailedDisk bool `json:"has_failed_disk,omitempty"`
 	// IsRetirementPending is true while the node checks Request.KeepsWritable.

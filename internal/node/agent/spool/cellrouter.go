@@ -3,6 +3,8 @@ package spool
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,6 +27,8 @@ type CellRouter struct {
 	namesByTag  map[record.CellTag]string
 	nodesByCell map[string][]config.Capture
 	writers     map[string]*cellWriter
+	// nodeNamesByTag has the latest nodes of each cell that the router has known.
+	nodeNamesByTag map[record.CellTag][]string
 }
 
 type cellWriter struct {
@@ -35,7 +39,7 @@ type cellWriter struct {
 
 // NewCellRouter returns a router that has no nodes before SetNodes.
 func NewCellRouter(options writer.Options) *CellRouter {
-	return &CellRouter{Writer: writer.New(options), options: options, writers: map[string]*cellWriter{}}
+	return &CellRouter{Writer: writer.New(options), options: options, writers: map[string]*cellWriter{}, nodeNamesByTag: map[record.CellTag][]string{}}
 }
 
 // SetNodes takes the capture nodes of the agent's own cell, and those of all cells.
@@ -44,9 +48,19 @@ func (r *CellRouter) SetNodes(own, all []config.Capture) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.namesByTag, r.nodesByCell = map[record.CellTag]string{}, map[string][]config.Capture{}
+	currentNames := map[record.CellTag][]string{}
 	for _, node := range all {
-		if len(own) == 0 || node.Cell != own[0].Cell {
-			r.namesByTag[record.CellTag(config.ComputeCellTag(node.Cell))], r.nodesByCell[node.Cell] = node.Cell, append(r.nodesByCell[node.Cell], node)
+		tag := record.CellTag(config.ComputeCellTag(node.Cell))
+		if currentNames[tag] = append(currentNames[tag], node.Name); len(own) == 0 || node.Cell != own[0].Cell {
+			r.nodesByCell[node.Cell] = append(r.nodesByCell[node.Cell], node)
+		}
+	}
+	maps.Copy(r.nodeNamesByTag, currentNames)
+	// The sessions of a cell that was renamed or merged follow its nodes.
+	for tag, names := range r.nodeNamesByTag {
+		index := slices.IndexFunc(all, func(node config.Capture) bool { return slices.Contains(names, node.Name) })
+		if index >= 0 && r.nodesByCell[all[index].Cell] != nil {
+			r.namesByTag[tag] = all[index].Cell
 		}
 	}
 	for cell, current := range r.writers {
@@ -71,7 +85,7 @@ func (r *CellRouter) FindCell(id record.SessionID) string {
 	return r.namesByTag[id.GetCellTag()]
 }
 
-// WriteCellBatches implements Router. The batches of a cell that no longer exists go to the agent's own.
+// WriteCellBatches implements Router. The batches of a cell whose nodes no longer exist go to the agent's own.
 func (r *CellRouter) WriteCellBatches(ctx context.Context, cell string, lane record.Lane, batches []record.Batch) error {
 	for {
 		current := r.acquireWriter(cell)
@@ -93,7 +107,8 @@ func (r *CellRouter) acquireWriter(cell string) *cellWriter {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	options := r.options
-	if options.Nodes = r.nodesByCell[cell]; options.Nodes == nil {
+	cell = r.namesByTag[record.CellTag(config.ComputeCellTag(cell))]
+	if options.Nodes = r.nodesByCell[cell]; cell == "" || options.Nodes == nil {
 		return nil
 	}
 	if r.writers[cell] == nil {

@@ -57,3 +57,17 @@ func TestEventsGoToTheCellOfTheirSession(t *testing.T) {
 	expectPaths("other", "other")
 	expectPaths("down", "down")
 }
+
+func TestSessionsOfAMergedCellFollowItsNodes(t *testing.T) {
+	router := NewCellRouter(writer.Options{})
+	defer router.Close()
+	nodes := []config.Capture{{Node: config.Node{Name: "a", Cell: "first"}}, {Node: config.Node{Name: "b", Cell: "second"}}}
+	router.SetNodes(nil, nodes)
+	for _, cell := range []string{"first", "renamed"} {
+		nodes[0].Cell, nodes[1].Cell = cell, cell
+		router.SetNodes(nil, nodes)
+		if actual := router.FindCell(record.NewSessionID().WithCellTag(record.CellTag(config.ComputeCellTag("second")))); actual != cell {
+			t.Errorf("the session is in cell %q, expected %q", actual, cell)
+		}
+	}
+}
