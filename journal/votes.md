@@ -56,7 +56,7 @@ proxy now watches how long cheap decoys take to open, and sheds substitutes, spa
 | Before | 656 ms | 14.6% | 19% |
 | With shedding and the ordering fix | 73 ms | 1.7% | 92% |
 
-The two changes were not measured apart.
+The two changes were not measured apart. A vote that has rejected the primary's reply still gets [one substitute](bugs/peak-7.md).
 
 ## Rules in detail
 

@@ -44,7 +44,7 @@ func TestVoteJudgesReplyOfItsOwnLine(t *testing.T) {
 	h.expectEffects("deliver ", "send 0 fi\n")
 	h.sendOutput(0, "giveaway\n", 0)
 	h.sendBoundary(0)
-	h.expectEffects()
+	h.expectEffects("open 3 cheap") // the substitute for a rejected reply, which is withheld
 }
 
 func TestSlowLineDelaysNoOtherChannelSignalOrClose(t *testing.T) {

@@ -185,6 +185,20 @@ func TestOverloadShedsSubstitutesAndSpeculativeFollowers(t *testing.T) {
 	h.expectEffects("send 0 next", "send 1 next", "send 2 next")
 }
 
+func TestOverloadAllowsOneSubstituteAgainstAGiveaway(t *testing.T) {
+	h := beginTestVote(t, Options{})
+	h.overloaded = true
+	h.sendReply(0, "giveaway")
+	h.expectEffects()
+	h.advanceClock(cheapStallTimeout)
+	h.expectEffects("open 3 cheap")
+	h.openLeg(3)
+	h.expectEffects("send 3 risky")
+	h.advanceClock(cheapStallTimeout)
+	h.sendReply(3, "clean")
+	h.expectEffects("commit decoy3 vote", "deliver clean")
+}
+
 func TestVoteAsksThirdDecoyIfVotersShareOne(t *testing.T) {
 	h := newHarness(t, Options{})
 	h.overloaded = true

@@ -132,7 +132,8 @@ func (vt *voting) manageVoters() {
 		vt.releaseFollower(counts.evictionCandidate)
 	case counts.responsiveCount >= v.targetCount || counts.totalCount >= voterLimit:
 	case v.targetCount < voterCount && counts.totalCount > 0: // no competitor on speculation
-	case hasEnoughDecoys && vt.pool.IsOverloaded():
+	// Few primaries have a giveaway, so one substitute for each of those adds little load.
+	case hasEnoughDecoys && vt.pool.IsOverloaded() && (counts.totalCount > voterCount || !vt.needsCleanReply()):
 	case hasEnoughDecoys && counts.giveawayCount > voterCount: // every decoy is likely to repeat it
 	case v.openBudget == 0 || !vt.isReproducible():
 	case vt.now < vt.failover.retry.nextTime:
@@ -188,6 +189,13 @@ func (list exchangeList) isVoting() bool {
 // hasGiveaway reports whether an undecided vote has rejected the reply of l.
 func (list exchangeList) hasGiveaway(l *leg) bool {
 	return slices.ContainsFunc(list, func(x *exchange) bool { return x.vote != nil && slices.Contains(x.vote.rejected, l.id) })
+}
+
+// needsCleanReply reports whether a vote has rejected the primary's reply, and another one could still win.
+func (vt *voting) needsCleanReply() bool {
+	return slices.ContainsFunc(vt.exchanges, func(x *exchange) bool {
+		return x.vote != nil && vt.now < x.vote.deadline && slices.Contains(x.vote.rejected, vt.primary.id)
+	})
 }
 
 // countVotingDecoys counts the distinct decoys of the primary and the voters. A
