@@ -53,7 +53,7 @@ type failoverState struct {
 	earlierDivergenceCount int
 }
 
-// MayFailOver reads the whole transcript. After false, no replay can ever replace the session's slot.
+// MayFailOver is false once no replay can ever replace the session's slot.
 func (m *Machine) MayFailOver() bool {
 	isDeterministic, _ := m.failures.scanDeterminism()
 	return isDeterministic && m.pinCause == ""

@@ -162,3 +162,15 @@ func TestReplacementAvoidsTheDecoysThatDivergedWhileAnotherIsLeft(t *testing.T) 
 		t.Fatalf("a replacement excludes %q although no other decoy is left", h.excluded)
 	}
 }
+
+func TestEachAnsweredInputIsJudgedOnceForAFailover(t *testing.T) {
+	h := newFullHarness(t, Options{Retention: true}, "id")
+	h.sendReply(1, "ok")
+	h.expectEffects("deliver ok")
+	if !h.machine.MayFailOver() || h.determinismCheckCount == 0 {
+		t.Fatalf("the session cannot fail over after %d checks", h.determinismCheckCount)
+	}
+	if firstCount := h.determinismCheckCount; !h.machine.MayFailOver() || h.determinismCheckCount != firstCount {
+		t.Errorf("a second call has made %d checks, expected 0", h.determinismCheckCount-firstCount)
+	}
+}

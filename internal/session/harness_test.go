@@ -26,6 +26,8 @@ const (
 // harness drives a Machine step by step and lists its effects as text. Its
 // policy escalates on "trigger", votes on "risky" and rejects "giveaway".
 type harness struct {
+	determinismCheckCount int
+
 	t                          *testing.T
 	machine                    *Machine
 	now                        time.Duration
@@ -221,7 +223,10 @@ func (h *harness) GetHoldExtension(string) time.Duration { return h.holdExtensio
 
 func (h *harness) GetRoundTrip() time.Duration { return h.roundTrip }
 
-func (h *harness) IsDeterministic(input protocol.Message) bool { return input.Command != "job" }
+func (h *harness) IsDeterministic(input protocol.Message) bool {
+	h.determinismCheckCount++
+	return input.Command != "job"
+}
 
 func (h *harness) IsReadOnly(input protocol.Message) bool {
 	return !strings.HasPrefix(input.Command, "write")

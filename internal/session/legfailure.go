@@ -38,27 +38,6 @@ func (lf *legFailures) isStateDetermined() bool {
 	return isDeterministic && !hasShownTime
 }
 
-// scanDeterminism also reports whether the open transaction has shown its time.
-func (lf *legFailures) scanDeterminism() (isDeterministic, hasShownTime bool) {
-	order, command := writeOrder{}, ""
-	isDeterministic = lf.scanTranscript(0, lf.options.Transcript.Size(), func(offset int64, direction protocol.Direction, message protocol.Message) bool {
-		order.trackExchanges(direction, message)
-		if direction == protocol.Output {
-			hasShownTime = lf.semantics.TrackTransactionTime(hasShownTime, message)
-			if lf.isChannelEnd(message) {
-				delete(order, message.Channel)
-			}
-			command = cmp.Or(message.Command, command)
-			return !lf.semantics.IsInterruption(message) || lf.isReadOnlyCommand(command)
-		}
-		// An input that no reply has followed need not have run yet, but a script's line needs no reply.
-		isAnswered := offset < lf.repliedOffset
-		isOrdered := !isAnswered && !message.Has(protocol.Continue) || lf.semantics.IsReadOnly(message) || order.addWrite(message.Channel, lf.semantics.ListPaths(message))
-		return isOrdered && (!isAnswered || lf.semantics.IsDeterministic(message))
-	})
-	return isDeterministic, hasShownTime
-}
-
 // countFailure ends a session whose input appears to crash every decoy. A leg that
 // existed at the last counted failure may have ended by the same fault, as in a partition.
 func (lf *legFailures) countFailure(failed *leg) {

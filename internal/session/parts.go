@@ -64,6 +64,8 @@ type legFailures struct {
 	failureCount int
 	// firstIndependentLegID is the first leg that was opened after the last counted failure.
 	firstIndependentLegID LegID
+	// answeredScan ends at or before repliedOffset. A successor repeats it.
+	answeredScan determinismScan `snapshot:"-"`
 }
 
 // visitKeeper keeps the primary in step with its visit's token and log.

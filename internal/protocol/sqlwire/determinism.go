@@ -10,9 +10,7 @@ import (
 )
 
 var (
-	// sqlQuoted matches a string or a quoted name. Their other forms contain one of sqlUnknownText.
-	sqlQuoted      = regexp.MustCompile("'[^']*'|\"[^\"]*\"|`[^`]*`")
-	sqlUnknownText = regexp.MustCompile(`\\|\$[^0-9]|/\*|--|#`)
+	sqlDollarQuote = regexp.MustCompile(`\$[^0-9]`)
 	sqlReader      = regexp.MustCompile(`^\s*($|(select|show|describe|begin|start transaction|commit|rollback|use)\b)`)
 	sqlWriter      = regexp.MustCompile(`^\s*(select|insert|update|delete|set|drop|truncate|create (temp(orary)? )?(table|index|database|schema))\b`)
 	sqlStore       = regexp.MustCompile(`\b(into|atomic)\b|:=`)
@@ -21,14 +19,9 @@ var (
 	// sqlSessionWriter matches statements that change only their session, unless they match sqlServerScope.
 	sqlSessionWriter = regexp.MustCompile(`^\s*(set|reset|discard|deallocate|savepoint|release|end|abort|create temp(orary)? table)\b`)
 	sqlServerScope   = regexp.MustCompile(`\b(global|persist\w*|password|default role|statement|master|slave|replica|query cache|next value)\b`)
-	// sqlVolatile also matches the types that turn a parameter or a default into a clock value.
-	sqlVolatile = regexp.MustCompile(`@@|\b(now|today|tomorrow|yesterday|current_\w+|local(time\w*)|utc_\w+|\w*time(stamp)?(tz)?|date|` +
-		`\w*uuid\w*|rand(om)?|connection_id|tablesample|versioning|inet_\w+|pg_\w+|\w+_schema)\b`)
 	// sqlSessionTime matches a query that may show when the session began, which no replay restores.
 	sqlSessionTime = regexp.MustCompile(`\bbackend_start\b|[^( ] ?\*.*\bpg_stat_activity\b`)
-	// sqlCall matches a name before a parenthesis, and the keyword that makes it a table's.
-	sqlCall = regexp.MustCompile("\\b(into |table |exists )?([\\w.]+)[\"`]?\\s*\\(")
-	// pureCalls change nothing. sqlVolatile matches those whose result varies.
+	// pureCalls change nothing. hasVolatileValue finds those whose result varies.
 	pureCalls = strings.Fields(`values in and or not where select from as key varchar char int decimal numeric count sum min max
 		upper lower length concat coalesce version database current_database user now uuid gen_random_uuid rand random
 		connection_id pg_backend_pid current_user current_schema current_setting schema session_user system_user
@@ -55,7 +48,7 @@ func CompleteDescriptor(hasCompleteCommand func(protocol.Message) bool, descript
 // isDeterministicSQL accepts statements that only read, or that write no volatile value.
 func isDeterministicSQL(command string) bool {
 	return matchesAllStatements(command, func(statement string) bool {
-		return !sqlSessionTime.MatchString(statement) && (isReadingStatement(statement) || sqlWriter.MatchString(statement) && !sqlVolatile.MatchString(statement))
+		return !mayShowSessionTime(statement) && (isReadingStatement(statement) || sqlWriter.MatchString(statement) && !hasVolatileValue(statement))
 	})
 }
 
@@ -66,6 +59,10 @@ func isReadOnlySQL(command string) bool {
 	})
 }
 
+func mayShowSessionTime(statement string) bool {
+	return (strings.Contains(statement, "backend_start") || strings.Contains(statement, "pg_stat_activity")) && sqlSessionTime.MatchString(statement)
+}
+
 func isReadingStatement(statement string) bool {
 	return sqlReader.MatchString(statement) && !sqlStore.MatchString(statement)
 }
@@ -73,16 +70,10 @@ func isReadingStatement(statement string) bool {
 // matchesAllStatements is false if command has text or a call that is not known.
 func matchesAllStatements(command string, isMatch func(statement string) bool) bool {
 	command = sqlLeadingComment.ReplaceAllString(strings.Join(strings.Fields(strings.ToLower(command)), " "), "")
-	if sqlUnknownText.MatchString(command) {
+	// A string or a quoted name in another form than blankQuotedPunctuation knows contains one of these.
+	if strings.ContainsAny(command, `\#`) || strings.Contains(command, "/*") || strings.Contains(command, "--") || sqlDollarQuote.MatchString(command) {
 		return false
 	}
-	// Quoted text keeps its words, since 'now' is a clock value, and loses its punctuation.
-	command = sqlQuoted.ReplaceAllStringFunc(command, strings.NewReplacer(";", " ", "(", " ").Replace)
+	command = blankQuotedPunctuation(command)
 	return !slices.ContainsFunc(strings.Split(command, ";"), func(statement string) bool { return hasUnknownCall(statement) || !isMatch(statement) })
-}
-
-func hasUnknownCall(statement string) bool {
-	return slices.ContainsFunc(sqlCall.FindAllStringSubmatch(statement, -1), func(call []string) bool {
-		return call[1] == "" && !slices.Contains(pureCalls, strings.TrimPrefix(call[2], "pg_catalog."))
-	})
 }

@@ -49,7 +49,7 @@ var mutants = []struct {
 	},
 	{
 		name: "replay of a slot with hidden state", invariant: "no state is rolled back",
-		replacement: labtest.Replacement{File: "internal/session/legfailure.go", Old: "lf.semantics.IsDeterministic(message)", New: "true"},
+		replacement: labtest.Replacement{File: "internal/session/determinism.go", Old: "lf.semantics.IsDeterministic(message)", New: "true"},
 	},
 	{
 		name: "slow primary is replaced", invariant: "no state is rolled back",
