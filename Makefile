@@ -31,7 +31,7 @@ LAB_PACKAGES := $(addprefix ./,$(addsuffix ...,$(filter-out test/simulator/,$(wi
 SLOW_PACKAGES := $(addprefix ./internal/,decoy/full protocol/ssh/conformance node/controller decoy/emulator/shell)
 RACE_PACKAGES := $(SLOW_PACKAGES) $(patsubst %,./internal/%/...,analysis base capture cluster containment dataplane decoy link node protocol session visit)
 
-.PHONY: guest build install deb demo test test-requirements test-executables test-simulator test-unit test-lab test-timing test-upgrade test-race lint fuzz clean
+.PHONY: guest build install install-manual deb demo test test-requirements test-executables test-simulator test-unit test-lab test-timing test-upgrade test-race lint fuzz clean
 
 guest:
 	go build -trimpath -tags '' -buildvcs=false -ldflags '-s -w' -o $(GUEST) ./internal/decoy/sandbox/standalone
@@ -48,8 +48,12 @@ install:
 	install -D -m 644 deploy/sysusers.conf $(DESTDIR)$(PREFIX)/lib/sysusers.d/decoysplice.conf
 	install -D -m 644 deploy/tmpfiles.conf $(DESTDIR)$(PREFIX)/lib/tmpfiles.d/decoysplice.conf
 	install -D -m 644 -t $(DESTDIR)$(PREFIX)/share/decoysplice deploy/monitoring/alerts.yaml deploy/monitoring/dashboard.json
-	for file in README.md CHANGELOG.md NOTICE docs/*.md $$(find examples -type f); do \
-		install -D -m 644 $$file $(DESTDIR)$(PREFIX)/share/doc/decoysplice/$$file || exit; done
+	$(MAKE) install-manual
+
+# The manual comes with the journal, and with the other files that its pages link to.
+install-manual:
+	files=$$(find README.md CHANGELOG.md NOTICE docs examples journal $$(grep -ohP '\]\(\.\./\K[^)#]+' docs/*.md) -type f) || exit; \
+	for file in $$files; do install -D -m 644 $$file $(DESTDIR)$(PREFIX)/share/doc/decoysplice/$$file || exit; done
 
 deb: build
 	rm -rf $(BIN)/staging

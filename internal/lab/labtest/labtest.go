@@ -4,6 +4,7 @@ package labtest
 import (
 	"bytes"
 	"cmp"
+	"flag"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -22,6 +23,8 @@ import (
 
 // Each generated lab would otherwise log its new keys.
 func init() { slog.SetLogLoggerLevel(slog.LevelWarn) }
+
+var hasShippedTimeouts = flag.Bool("shipped-timeouts", false, "do not raise the standby, takeover and failover timeouts of labs")
 
 // Lab is a running lab that ends with its test.
 type Lab struct {
@@ -45,7 +48,7 @@ func Start(t testing.TB, options lab.Options) *Lab {
 	}
 	// A saturated machine stalls a process for longer than the shipped timeouts. A test
 	// with this suffix runs in test-timing, where the machine is otherwise idle.
-	if !strings.Contains(t.Name(), "WithShippedSettings") {
+	if !*hasShippedTimeouts && !strings.Contains(t.Name(), "WithShippedSettings") {
 		options.Sessions.FailoverTimeout = cmp.Or(options.Sessions.FailoverTimeout, 2*time.Second)
 		options.Sessions.StandbyTimeout = cmp.Or(options.Sessions.StandbyTimeout, time.Second)
 		options.Sessions.TakeoverTimeout = cmp.Or(options.Sessions.TakeoverTimeout, 2*time.Second)
