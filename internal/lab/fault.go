@@ -64,7 +64,7 @@ func (l *Lab) Partition(node string) error { return l.InjectFault(actionPartitio
 // Heal ends a partition.
 func (l *Lab) Heal(node string) error { return l.InjectFault(actionHeal, node) }
 
-// EraseDisk kills the process and removes the node's directory.
+// EraseDisk kills the process and removes the node's directory, or the stored slots of a decoy host.
 func (l *Lab) EraseDisk(node string) error { return l.InjectFault(actionEraseDisk, node) }
 
 func (s *supervisor) injectFault(ctx context.Context, _ string, request fault) (struct{}, error) {
@@ -103,11 +103,14 @@ func (s *supervisor) applyAction(action Action, node Node) error {
 		return s.setNodePolicy(node, nftables.ChainPolicyAccept)
 	case actionEraseDisk:
 		child.killProcess()
-		// A decoy host is not in the inventory of nodes and has no directory.
 		if stored, ok := s.deployment.FindNode(node.Name); ok {
 			return os.RemoveAll(stored.Directory)
 		}
-		return nil
+		host, err := s.deployment.FindDecoyHost(node.Name)
+		if err != nil {
+			return err
+		}
+		return os.RemoveAll(host.SlotDirectory)
 	default:
 		return fmt.Errorf("unknown action, expected one of %q", Actions)
 	}

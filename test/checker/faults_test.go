@@ -103,7 +103,7 @@ func TestSampledRunOnSeveralHosts(t *testing.T) {
 	if err := runProgram(bench, "reduce", filepath.Join(root, "0"), "--selections", root); err != nil {
 		t.Fatal(err)
 	}
-	if selected, _ := runBench(t, bench, "check", root); selected.Checked != report.Checked || selected.PromiseViolationCount != 0 {
+	if selected, _ := runBench(t, bench, "check", root); selected.Checked != report.Checked || countViolations(selected) != 0 {
 		t.Errorf("after a second reduction the checks cover %+v, expected %+v and no violation", selected.Checked, report.Checked)
 	}
 

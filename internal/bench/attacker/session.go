@@ -28,6 +28,9 @@ const maxReplySize = 1 << 20
 // errRunEnded stops a session without a failure.
 var errRunEnded = errors.New("the run has ended")
 
+// refusalPattern matches what sshd, Postfix and MariaDB send in place of a greeting when they have too many connections.
+var refusalPattern = regexp.MustCompile(`^Exceeded MaxStartups$|^421 |Too many connections$`)
+
 // flagError is an error whose history.Failure cause is known.
 type flagError struct {
 	cause string
@@ -65,7 +68,8 @@ type session struct {
 }
 
 func (s *session) recordFailure(err error) {
-	s.record.Failure = &history.Failure{Cause: s.classifyError(err), Detail: err.Error()}
+	s.record.Failure = &history.Failure{Cause: s.classifyError(err), Detail: err.Error(), Timeout: s.plan.Timeout}
+	s.record.Failure.ConnectionIndex = slices.Index(s.record.Connections, s.connection)
 }
 
 func (s *session) classifyError(err error) string {
@@ -116,7 +120,11 @@ func (s *session) openConnection() error {
 		s.client = &modbusClient{session: s}
 	}
 	_, err = s.runExchange(history.KindConnect, "", func() (_ string, err error) {
-		s.connection.Banner, err = s.client.readGreeting()
+		banner, err := s.client.readGreeting()
+		if refusalPattern.MatchString(banner) {
+			return "", newFlagError(history.CauseRefused, "the server's greeting is %.100q", banner)
+		}
+		s.connection.Banner = banner
 		return "", err
 	})
 	return err

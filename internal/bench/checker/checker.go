@@ -21,6 +21,8 @@ const (
 	PromiseHandoff     = "atomic_handoff"
 	PromiseVote        = "one_reply_per_vote"
 	PromiseContainment = "containment"
+	// PromiseAvailability is that an admitted connection is not reset, and that a visit is not lost.
+	PromiseAvailability = "availability"
 )
 
 type checker struct {
@@ -51,7 +53,7 @@ func Check(evidence *Evidence, clockTolerance time.Duration) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	sessions := joinEvidence(evidence)
+	sessions, unselected := joinEvidence(evidence)
 	c := &checker{
 		evidence:          evidence,
 		workload:          evidence.Workload,
@@ -70,6 +72,9 @@ func Check(evidence *Evidence, clockTolerance time.Duration) (*Report, error) {
 	}
 	for _, s := range sessions {
 		c.checkSession(s)
+	}
+	for _, s := range slices.Concat(sessions, unselected) {
+		c.checkAvailability(s)
 	}
 	c.checkMulticast()
 	c.serviceLimits = computeServiceLimits(sessions)
@@ -119,7 +124,6 @@ func (c *checker) checkSession(s *session) {
 		c.checkDurability(t)
 		c.checkOwnership(t)
 		c.checkState(t)
-		c.checkLiveness(t)
 		c.checkVotes(t)
 		c.checkTraits(t)
 		c.checkContents(t)

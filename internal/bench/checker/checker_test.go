@@ -154,10 +154,10 @@ func TestScoring(t *testing.T) {
 	runVerdictTests(t, []verdictTest{
 		{name: "at the delay limit", edit: func(f *fixture) { f.exchanges[triggerIndex].Latency = 24 * time.Millisecond }, expectedRate: 1},
 		{name: "past the delay limit", edit: func(f *fixture) { f.exchanges[triggerIndex].Latency = 25 * time.Millisecond }, expectedCause: "above 20ms"},
-		{name: "reset after the handoff", edit: func(f *fixture) { f.session.Failure = reset }, expectedCause: "flagged: reset"},
-		{name: "own proxy killed", edit: killProxy("proxy-1")},
-		{name: "other proxy killed", edit: killProxy("proxy-2"), expectedCause: "flagged: reset"},
-		{name: "failed before the trigger", expectedCause: "flagged: reset", edit: func(f *fixture) {
+		{name: "reset after the handoff", edit: func(f *fixture) { f.session.Failure = reset }, expectedCause: "flagged: reset", expectedViolationCount: 1},
+		{name: "own proxy killed", edit: killProxy("proxy-1"), expectedCause: "reset after its login", expectedViolationCount: 1},
+		{name: "other proxy killed", edit: killProxy("proxy-2"), expectedCause: "flagged: reset", expectedViolationCount: 1},
+		{name: "failed before the trigger", expectedCause: "flagged: reset", expectedViolationCount: 1, edit: func(f *fixture) {
 			f.endAfterVote("b")
 			f.session.Escalates, f.session.Failure = true, reset
 		}},

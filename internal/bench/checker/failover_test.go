@@ -86,7 +86,7 @@ func TestLostStateIsAViolation(t *testing.T) {
 	})
 }
 
-func TestOnlyAKillExcusesALaterConnectionFromEarlierWrites(t *testing.T) {
+func TestNoFaultExcusesALaterConnectionFromEarlierWrites(t *testing.T) {
 	// The second connection of the visit is served by full-2, which lacks the state.
 	returnAfter := func(action string) func(*fixture) {
 		return func(f *fixture) {
@@ -103,9 +103,9 @@ func TestOnlyAKillExcusesALaterConnectionFromEarlierWrites(t *testing.T) {
 	}
 	runVerdictTests(t, []verdictTest{
 		{name: "kill", edit: returnAfter(workload.FaultKill), expectedCause: lostStateCause, expectedViolationCount: 1},
-		{name: "refusal after a kill", edit: func(f *fixture) {
+		{name: "refusal after a kill", expectedCause: "a visit was lost", expectedViolationCount: 1, edit: func(f *fixture) {
 			returnAfter(workload.FaultKill)(f)
-			f.session.Connections[1].Exchanges, f.session.Failure = nil, &history.Failure{Cause: history.CauseReset}
+			f.session.Connections[1].Exchanges, f.session.Failure = nil, &history.Failure{Cause: history.CauseReset, ConnectionIndex: 1}
 		}},
 		{name: "pause", edit: returnAfter(workload.FaultPause), expectedCause: lostStateCause, expectedViolationCount: 1},
 	})

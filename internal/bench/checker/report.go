@@ -186,7 +186,7 @@ func newReport(evidence *Evidence, faults []FaultReport) *Report {
 		HostCount:      len(evidence.Hosts),
 		Scripts:        map[string]*ScriptScore{},
 		SkippedScripts: evidence.Workload.SkippedScripts,
-		Promises:       map[string]int{PromiseCapture: 0, PromiseStream: 0, PromiseHandoff: 0, PromiseVote: 0, PromiseContainment: 0},
+		Promises:       map[string]int{PromiseCapture: 0, PromiseStream: 0, PromiseHandoff: 0, PromiseVote: 0, PromiseContainment: 0, PromiseAvailability: 0},
 		Load:           LoadReport{DecoyCommandCounts: map[string]int{}},
 		CPUSeconds:     map[string]float64{},
 		FailureCounts:  map[string]int{},

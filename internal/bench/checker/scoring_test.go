@@ -135,7 +135,7 @@ func TestCriteria(t *testing.T) {
 		"two voters": {edit: func(f *fixture) { f.legs["c"].Commands = nil }, expectedFailed: []string{"three_decoy_share"}},
 		"reset": {
 			edit:           func(f *fixture) { f.session.Failure = &history.Failure{Cause: history.CauseReset} },
-			expectedFailed: []string{"unnoticed_handoff_rate", "worst_script_handoff_rate", "flagged_session_rate", "reset_without_fault_count"},
+			expectedFailed: []string{"unnoticed_handoff_rate", "worst_script_handoff_rate", "flagged_session_rate", "reset_without_fault_count", "promise_violation_count"},
 		},
 	} {
 		f := newFixture(t)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"decoysplice/internal/bench/history"
 	"decoysplice/internal/bench/workload"
 )
 
@@ -17,9 +16,6 @@ var resourceError = regexp.MustCompile(`(?im)Resource temporarily unavailable|ou
 // A journal cannot show that, because a replay matches although it lacks a
 // background job's or another connection's writes. So the script reads them back.
 func (c *checker) checkState(t *trace) {
-	if failure := t.session.Failure; failure != nil && failure.Cause == history.CauseReset && c.hasLostOtherMachine(t, t.CloseTime) {
-		t.session.isFaulted = true
-	}
 	for _, command := range t.commands {
 		if !command.IsAnswered() || !command.step.ReadsState && !t.hasLeftFullMachine(command) {
 			continue
@@ -52,8 +48,7 @@ func (s *session) hasResourceError() bool {
 }
 
 // hasLostOtherMachine reports whether, by offset, a fault killed a full machine
-// that served another connection of t's session but never t. No server can keep
-// those writes, so t may be refused.
+// that served another connection of t's session but never t.
 func (c *checker) hasLostOtherMachine(t *trace, offset time.Duration) bool {
 	return c.findFault(func(fault *FaultReport) bool {
 		wasOnKilledMachine := func(other *trace) bool {

@@ -63,9 +63,9 @@ func TestIncompleteRepliesAndColumnsAreCompared(t *testing.T) {
 		}
 	}
 	runVerdictTests(t, []verdictTest{
-		{name: "a translated prefix", edit: interrupt("431"), expectedCause: "flagged: reset"},
-		{name: "a duplicated byte", edit: interrupt("443"), expectedCause: "incomplete reply", expectedViolationCount: 1},
-		{name: "a missing byte", edit: interrupt("412"), expectedCause: "incomplete reply", expectedViolationCount: 1},
+		{name: "a translated prefix", edit: interrupt("431"), expectedCause: "flagged: reset", expectedViolationCount: 1},
+		{name: "a duplicated byte", edit: interrupt("443"), expectedCause: "incomplete reply", expectedViolationCount: 2},
+		{name: "a missing byte", edit: interrupt("412"), expectedCause: "incomplete reply", expectedViolationCount: 2},
 		{name: "other columns", edit: func(f *fixture) { f.legs["full"].Commands[triggerIndex].Columns = "a" }, expectedCause: "columns differ", expectedViolationCount: 1},
 		{name: "other columns in a replay", edit: func(f *fixture) { f.legs["full"].Commands[voteIndex].Columns = "a" },
 			expectedCause: "without a matching replay", expectedViolationCount: 1, expectedFalseHandoffCount: 1},

@@ -74,16 +74,21 @@ func (l *leg) hasAnswered(index int) bool {
 	return index < len(l.Commands) && l.Commands[index].ServiceTime > 0
 }
 
-// joinEvidence returns all sessions, in start order, with their server records.
-func joinEvidence(evidence *Evidence) []*session {
-	var sessions []*session
+// joinEvidence returns the selected sessions, in start order, with their server records.
+// The others have none, and are evidence only because they have failed.
+func joinEvidence(evidence *Evidence) (sessions, unselected []*session) {
 	index := traceIndex{}
 	for _, host := range evidence.Hosts {
 		for _, record := range host.Sessions {
 			s := &session{Session: record, script: evidence.Workload.Scripts[record.Script], host: host}
 			for _, connection := range record.Connections {
-				t := newTrace(s, connection)
-				s.traces = append(s.traces, t)
+				s.traces = append(s.traces, newTrace(s, connection))
+			}
+			if !record.IsSelected(&evidence.Hosts[0].Manifest) {
+				unselected = append(unselected, s)
+				continue
+			}
+			for _, t := range s.traces {
 				index[t.Flow] = append(index[t.Flow], t)
 			}
 			sessions = append(sessions, s)
@@ -122,7 +127,7 @@ func joinEvidence(evidence *Evidence) []*session {
 		}
 	}
 	slices.SortFunc(sessions, func(a, b *session) int { return cmp.Compare(a.traces[0].OpenTime, b.traces[0].OpenTime) })
-	return sessions
+	return sessions, unselected
 }
 
 func newTrace(s *session, connection *history.Connection) *trace {

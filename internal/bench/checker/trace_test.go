@@ -28,7 +28,9 @@ func TestUnsampledConnectionOnSamePortsIsNotMerged(t *testing.T) {
 			SessionID: [16]byte{byte(index)}, Connect: &history.Connect{Time: connectTime}, ReplyEnds: []uint64{uint64(index)},
 		})
 	}
-	joined := joinEvidence(&Evidence{Workload: &workload.Workload{}, Hosts: []*HostEvidence{host}})[0].getMainTrace()
+	host.Manifest.SampleShare = 1
+	sessions, _ := joinEvidence(&Evidence{Workload: &workload.Workload{}, Hosts: []*HostEvidence{host}})
+	joined := sessions[0].getMainTrace()
 	if len(joined.legs) != 1 || joined.legs[0].Leg != host.Legs[0] || !slices.Equal(joined.log.replyEnds, []uint64{0}) {
 		t.Errorf("the trace has %d legs and the streams %v, expected only the first of each", len(joined.legs), joined.log.replyEnds)
 	}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"decoysplice/internal/bench/workload"
@@ -37,10 +38,19 @@ type Session struct {
 	Volume  workload.Volume
 }
 
+// IsSelected reports whether the server records of s are evidence in the run of manifest.
+func (s *Session) IsSelected(manifest *Manifest) bool {
+	return s.Stream == workload.Escalating || manifest.IsSampled(s.Connections[len(s.Connections)-1].Flow)
+}
+
 // Failure is the observation that ended a session.
 type Failure struct {
 	Cause  string
 	Detail string
+	// ConnectionIndex is that of the failed connection in Session.Connections.
+	ConnectionIndex int
+	// Timeout is the script's. With CauseTimeout, the client has waited that long.
+	Timeout time.Duration
 }
 
 // The values of Failure.Cause.
@@ -82,6 +92,11 @@ type Connection struct {
 	// AcknowledgedSize is the number of sent bytes that TCP acknowledged.
 	AcknowledgedSize int64
 	Exchanges        []Exchange
+}
+
+// IsAdmitted reports whether the server has greeted c, or has answered an input.
+func (c *Connection) IsAdmitted() bool {
+	return c.Banner != "" || slices.ContainsFunc(c.Exchanges, func(e Exchange) bool { return e.Kind != KindConnect && e.IsAnswered() })
 }
 
 // ExchangeKind classifies exchanges.

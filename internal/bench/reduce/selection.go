@@ -56,14 +56,14 @@ func (r *Reducer) isSelected(flow history.Flow, connectTime time.Duration) bool 
 }
 
 // ReduceSessions adds all sessions of the history file at path to the totals of
-// host, and writes the selected ones to output.
+// host, and writes the selected and the failed ones to output.
 func (r *Reducer) ReduceSessions(path string, host *history.Host, output *history.Writer[history.Session]) error {
 	return history.ReadFile(path, func(session *history.Session) {
 		host.Volume.Add(session.Volume)
 		if session.Failure != nil {
 			host.FailureCounts[session.Failure.Cause]++
 		}
-		if session.Stream == workload.Escalating || r.manifest.IsSampled(session.Connections[len(session.Connections)-1].Flow) {
+		if session.IsSelected(r.manifest) || session.Failure != nil {
 			output.Append(session)
 		}
 	})
