@@ -13,6 +13,11 @@ const (
 	hintTimeout = 200 * time.Millisecond
 	// silenceTimeout is the silence after which a proxy gets no new flows.
 	silenceTimeout = 400 * time.Millisecond
+	// The eviction timeout of a proxy with Status.HasStandbys is divided by handshakeDivisor, down to minHandshakeTimeout.
+	// By then only flows that no standby can continue are left, and their clients wait for a reply or a reset.
+	handshakeDivisor, minHandshakeTimeout = 6, 5 * time.Second
+	// standbyLossTicks exceeds the time for which a proxy still reports HasStandbys after it has lost one.
+	standbyLossTicks = int(3 * time.Second / ProbeInterval)
 	// monitorCount is the number of switches that probe a proxy in every tick.
 	monitorCount = 3
 )
@@ -30,6 +35,8 @@ type Status struct {
 	LogLatency time.Duration
 	// HomesDigest is that of the Homes by which all its flows belong to its cell, or else 0.
 	HomesDigest uint32
+	// HasStandbys is set if other proxies can continue all its sessions that have logged in.
+	HasStandbys bool
 }
 
 // IsAnswering reports whether the proxy's process replies to probes.
@@ -61,6 +68,8 @@ type proxyState struct {
 	isProbeDue bool
 	// isLost is set until the next tick after the end of an incarnation.
 	isLost bool
+	// lossTickCount is positive for standbyLossTicks after isLost.
+	lossTickCount int
 	// hasExited is set with isLost if the process is certain to have ended.
 	hasExited bool
 	// silence counts while awaitsReply is set. kernelSilence is its last part, in
@@ -92,6 +101,7 @@ func (d *Detector) Tick(proxies []Proxy, switchIndex, switchCount int, steering 
 	previous := d.proxies
 	d.proxies = make(map[string]*proxyState, len(proxies))
 	d.tickCount++
+	doubtStandbys(proxies, previous)
 	for index, proxy := range proxies {
 		state := previous[proxy.Name]
 		if state == nil {
@@ -112,7 +122,8 @@ func (d *Detector) Tick(proxies []Proxy, switchIndex, switchCount int, steering 
 		if state.awaitsReply && state.silence >= hintTimeout {
 			actions.Suspects = append(actions.Suspects, proxy)
 		}
-		if state.isLost {
+		if state.lossTickCount = max(state.lossTickCount-1, 0); state.isLost {
+			state.lossTickCount = standbyLossTicks
 			actions.Losses = append(actions.Losses, proxy)
 		}
 		if state.isLost && state.hasExited {
@@ -131,7 +142,26 @@ func (d *Detector) Tick(proxies []Proxy, switchIndex, switchCount int, steering 
 	return actions
 }
 
+// doubtStandbys clears Status.HasStandbys in each cell in which several proxies are failing, since
+// one may be the standby of another. Their next replies set it again.
+func doubtStandbys(proxies []Proxy, states map[string]*proxyState) {
+	failing := map[string][]*proxyState{}
+	for _, proxy := range proxies {
+		if state := states[proxy.Name]; state != nil && (state.health == Silent || state.lossTickCount > 0) {
+			failing[proxy.Cell] = append(failing[proxy.Cell], state)
+		}
+	}
+	for _, cell := range failing {
+		for _, state := range cell {
+			state.status.HasStandbys = state.status.HasStandbys && len(cell) == 1
+		}
+	}
+}
+
 func (s *proxyState) addSilence(hasContact bool, steering config.Steering) {
+	if s.status.HasStandbys {
+		steering.EvictionTimeout = min(steering.EvictionTimeout, max(steering.EvictionTimeout/handshakeDivisor, minHandshakeTimeout))
+	}
 	s.silence += ProbeInterval
 	if hasContact {
 		s.kernelSilence += ProbeInterval

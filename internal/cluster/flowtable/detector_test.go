@@ -25,7 +25,10 @@ type detectorCluster struct {
 	proxies   []Proxy
 	fault     proxyFault
 	// isIsolated makes the first switch lose all packets.
-	isIsolated             bool
+	isIsolated  bool
+	hasStandbys bool
+	// isSecondPaused applies to the second proxy.
+	isSecondPaused         bool
 	packetCount, lossCount int
 }
 
@@ -57,8 +60,9 @@ func (c *detectorCluster) deliverPackets(senderIndex int, actions Actions) {
 	sender := &c.detectors[senderIndex]
 	for _, proxy := range actions.Probes {
 		switch {
+		case c.isSecondPaused && proxy == c.proxies[1]:
 		case proxy != c.proxies[0] || c.fault == faultNone:
-			sender.HandleStatus(proxy.Name, Status{Incarnation: 1, IsReady: true})
+			sender.HandleStatus(proxy.Name, Status{Incarnation: 1, IsReady: true, HasStandbys: c.hasStandbys})
 		case c.fault == faultRestart:
 			sender.HandleStatus(proxy.Name, Status{Incarnation: 2, IsReady: true})
 		case c.fault == faultExit:
@@ -155,5 +159,18 @@ func TestOnlyOutliersLoseWeight(t *testing.T) {
 		if shares := table.ComputeShares(health, statuses); !maps.Equal(shares, expected) {
 			t.Errorf("latencies %v give the shares %v, expected %v", latencies, shares, expected)
 		}
+	}
+}
+
+func TestPausedProxyIsEvictedEarlyOnlyIfItsSessionsCanMove(t *testing.T) {
+	for isSecondPaused, expected := range map[bool]Health{false: Dead, true: Silent} {
+		c := newDetectorCluster(10)
+		c.hasStandbys = true
+		c.runFor(2 * time.Second)
+		c.fault, c.isSecondPaused = faultPause, isSecondPaused
+		c.runFor(4 * time.Second)
+		c.requireHealth(t, Silent)
+		c.runFor(2 * time.Second)
+		c.requireHealth(t, expected)
 	}
 }

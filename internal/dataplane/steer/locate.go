@@ -30,6 +30,8 @@ const (
 	// locateCallInterval spaces the rounds, so that a scan with ACKs causes at most
 	// 500 calls a second in a cluster of any size.
 	locateCallInterval = 2 * time.Millisecond
+	// ballotTimeout is how long after a switch's start a standby may still win a flow, since its ballot needs a switch.
+	ballotTimeout = 3 * time.Second
 	// unownedMark is the result for a flow that no proxy has.
 	unownedMark = 0x5cffffff
 )
@@ -148,6 +150,9 @@ func (s *flowSwitch) findOwnerMarks(ctx context.Context, flows []Flow) (marks ma
 	for _, flow := range flows {
 		if scopes[flow] = searchedAll; len(installed.fencedProxies) > 0 { // A standby may be about to claim one of their flows.
 			scopes[flow] = searchedResponsive
+		}
+		if time.Since(s.startTime) < ballotTimeout {
+			scopes[flow] = searchedSome
 		}
 	}
 	flowsByCell := installed.groupFlowsByCell(flows, *s.foreignCells.Load())

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -17,6 +18,7 @@ import (
 	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/dataplane/gate"
 	"decoysplice/internal/dataplane/namespace"
+	"decoysplice/internal/dataplane/rawtcp"
 )
 
 // testNetwork is an attacker, a switch, and behind it two proxies and a host
@@ -61,7 +63,19 @@ func buildTestNetworkWith(t testing.TB, buildNode func(name string, hostNumber i
 	}
 	n.restartSwitch()
 	n.installHealth(flowtable.Ready, flowtable.Ready)
+	n.acceptResets()
 	return n
+}
+
+// acceptResets stands in for checkResets, for flows that no proxy claims.
+func (n *testNetwork) acceptResets() {
+	n.runInside(n.flowSwitch, func() error {
+		queue, err := rawtcp.OpenQueue(resetQueueNumber, math.MaxUint16, func(_ rawtcp.Segment, verdict rawtcp.Verdict) { verdict.Accept() })
+		if err == nil {
+			n.t.Cleanup(func() { queue.Close() })
+		}
+		return err
+	})
 }
 
 func (n *testNetwork) addNamespace(commands ...string) *os.File {

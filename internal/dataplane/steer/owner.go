@@ -37,6 +37,8 @@ type Claim struct {
 	Epoch uint32 `json:"epoch"`
 	// CreatesEntry makes the claim succeed on a switch that does not have the flow.
 	CreatesEntry bool `json:"creates_entry,omitempty"`
+	// staleMark, unless it is 0, makes the claim succeed on an entry with that mark, whatever its epoch.
+	staleMark uint32
 }
 
 // FindSwitch returns the switch that sent this proxy the latest packet of flow.
@@ -67,8 +69,11 @@ func (s *flowSwitch) claimFlows(_ context.Context, caller string, claims []Claim
 }
 
 // correctOwner applies a result of findOwnerMarks, unless the entry of flow has a later epoch.
-func (s *flowSwitch) correctOwner(flow Flow, mark uint32) error {
-	_, err := s.applyClaims(getOwnerMark(mark), []Claim{{Flow: flow, Epoch: (mark - peerMarkPrefix) >> epochShift}})
+func (s *flowSwitch) correctOwner(flow Flow, mark uint32) error { return s.replaceOwner(flow, mark, 0) }
+
+// replaceOwner is correctOwner that also replaces an entry which still has staleMark.
+func (s *flowSwitch) replaceOwner(flow Flow, mark, staleMark uint32) error {
+	_, err := s.applyClaims(getOwnerMark(mark), []Claim{{Flow: flow, Epoch: (mark - peerMarkPrefix) >> epochShift, staleMark: staleMark}})
 	return err
 }
 
@@ -86,7 +91,7 @@ func (s *flowSwitch) applyClaims(ownerMark uint32, claims []Claim) (owned []Flow
 		case errors.Is(err, unix.ENOENT) && claim.CreatesEntry && createEntry(claim.Flow, claimed) == nil:
 			newMarks[claim.Flow], newKeys = claimed, append(newKeys, buildOwnerKey(claimed, claim.Flow))
 		case err != nil: // The switch does not have the flow.
-		case int8(claimed>>epochShift-current>>epochShift) > 0:
+		case int8(claimed>>epochShift-current>>epochShift) > 0, current != 0 && current == claim.staleMark:
 			newMarks[claim.Flow] = claimed
 			formerKeys, newKeys = append(formerKeys, buildOwnerKey(current, claim.Flow)), append(newKeys, buildOwnerKey(claimed, claim.Flow))
 		}

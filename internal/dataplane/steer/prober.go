@@ -81,8 +81,8 @@ func (p *prober) handleReply(proxyName string, reply []byte) {
 		return
 	}
 	var status flowtable.Status
-	// An earlier release sends no HomesDigest.
-	if _, err := binary.Decode(append(reply[1:], 0, 0, 0, 0), binary.BigEndian, &status); err == nil {
+	// An earlier release sends neither HomesDigest nor HasStandbys.
+	if _, err := binary.Decode(append(reply[1:], 0, 0, 0, 0, 0), binary.BigEndian, &status); err == nil {
 		p.detector.HandleStatus(proxyName, status)
 	}
 }

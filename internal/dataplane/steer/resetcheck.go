@@ -10,7 +10,7 @@ import (
 	"decoysplice/internal/dataplane/rawtcp"
 )
 
-// With several switches, a flow can move while one of them is stopped or cut off. That one sends it
+// A flow can move, or its proxy restart, while a switch is stopped or cut off. That switch sends it
 // to its former owner, whose kernel answers with a reset. So a reset without a socket passes only
 // after the switch has asked for the flow's owner, and never while its process does not run.
 const resetQueueNumber = 0x5c03
@@ -27,9 +27,19 @@ func (s *flowSwitch) checkResets(ctx context.Context, packets []heldPacket) {
 	for index, held := range packets { // They are replies.
 		packets[index].flow = Flow{Source: held.flow.Target, Target: held.flow.Source}
 	}
-	marks, scopes := s.findOwnerMarks(ctx, listHeldFlows(packets))
+	flows, entryMarks := listHeldFlows(packets), map[Flow]uint32{}
+	for _, flow := range flows {
+		entryMarks[flow], _ = readFlowMark(flow) // A flow without an entry needs no correction.
+	}
+	marks, scopes := s.findOwnerMarks(ctx, flows)
 	for flow, mark := range marks {
-		if err := s.correctOwner(flow, mark); err != nil {
+		// The entry's proxy has answered without a better claim. The entry may be that of an
+		// earlier connection with the same ports, so its epoch says nothing.
+		var staleMark uint32
+		if scopes[flow] == searchedAll && getOwnerMark(entryMarks[flow]) != getOwnerMark(mark) {
+			staleMark = entryMarks[flow]
+		}
+		if err := s.replaceOwner(flow, mark, staleMark); err != nil {
 			slog.Warn("a former owner may reset a flow", "error", err)
 		}
 	}

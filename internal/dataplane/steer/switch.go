@@ -42,6 +42,7 @@ type flowSwitch struct {
 	uplink            *rawtcp.Sender
 	client            *rpc.Client
 	getState          func() control.State
+	startTime         time.Time
 	installed         atomic.Pointer[installation]
 	ruleErr, routeErr KernelError
 	// foreignCells is that of the latest observation.
@@ -59,9 +60,8 @@ type flowSwitch struct {
 	shares    map[string]int
 	shareTime time.Time
 	// homes belongs to the table with homesCells.
-	homes            flowtable.Homes
-	homesCells       []config.CellShare
-	hasOtherSwitches bool
+	homes      flowtable.Homes
+	homesCells []config.CellShare
 	// fencedProxies are lost, and their flows wait for a takeover.
 	fencedProxies []flowtable.Proxy
 	// routedProxies is the input from which the kernel's routes were built.
@@ -95,7 +95,7 @@ func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credent
 	defer tunnel.close()
 	s := &flowSwitch{node: node, tunnel: tunnel, getState: getState, client: rpc.NewClient(credentials.ClientConfig(pki.RoleProxy))}
 	defer s.client.Close()
-	s.reconcileRequests = make(chan struct{}, 1)
+	s.reconcileRequests, s.startTime = make(chan struct{}, 1), time.Now()
 	if s.prober, err = startProber(node.Node, tunnel); err != nil {
 		return err
 	}
@@ -171,7 +171,6 @@ func (s *flowSwitch) runTick(ctx context.Context) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state, wasInstalled := s.getState(), s.installed.Load() != nil
-	s.hasOtherSwitches = len(state.Deployment.Switches) > 1
 	routeErr := s.reconcileRoutes(state.Table)
 	observed := s.prober.runTick(state, s.shares, s.getHomes(state.Table))
 	s.foreignCells.Store(&observed.foreignCells)
@@ -263,7 +262,6 @@ func (s *flowSwitch) reconcileRules(table flowtable.Table, health map[string]flo
 	rules := switchRules{
 		uplink: s.node.Uplink, services: table.Services, assignment: next.assignment,
 		fencedProxies: next.fencedProxies, proxies: listPeers(table.Proxies), liveProxies: listPeers(slices.DeleteFunc(slices.Clone(table.Proxies), isDead)),
-		hasOtherSwitches: s.hasOtherSwitches,
 	}
 	if err := rules.installRules(s.tunnel); err != nil {
 		return err

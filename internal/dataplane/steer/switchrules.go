@@ -23,9 +23,8 @@ type switchRules struct {
 	// liveProxies keep their established flows.
 	liveProxies []peer
 	// fencedProxies can send nothing to attackers.
-	fencedProxies    []peer
-	assignment       flowtable.Assignment
-	hasOtherSwitches bool
+	fencedProxies []peer
+	assignment    flowtable.Assignment
 }
 
 func (r switchRules) installRules(tunnel *tunnel) error {
@@ -51,9 +50,7 @@ func (r switchRules) installRules(tunnel *tunnel) error {
 		r.addForwardingRules(table)
 		r.addEchoRules(table)
 		addFenceRules(table)
-		if r.hasOtherSwitches {
-			addResetRules(table)
-		}
+		addResetRules(table)
 	})
 }
 

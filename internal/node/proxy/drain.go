@@ -32,12 +32,15 @@ func (s *server) migrateSessions(ctx context.Context) {
 	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	for sleep.For(ctx, drainInterval) {
 		isDrained := s.moves.isDrained.Load()
-		quota := load.computeQuota(s.admission.countConnections(), isDrained, s.steering.endpoint.IsOverloaded())
-		if quota == 0 {
+		quota := load.computeQuota(s.admission.countConnections(), isDrained, s.steering.endpoint.IsOverloaded() && delaysSessions(s.getProbeStatus()))
+		var candidates []*relay
+		if quota > 0 {
+			// A database session must stay where its cancel requests arrive.
+			candidates = s.listRelays(func(r *relay) bool { return isDrained || !flowtable.HashesAddressesOnly(r.binding.Protocol) })
+		}
+		if s.steering.isShedding.Store(!isDrained && len(candidates) > 0); len(candidates) == 0 {
 			continue
 		}
-		// A database session must stay where its cancel requests arrive.
-		candidates := s.listRelays(func(r *relay) bool { return isDrained || !flowtable.HashesAddressesOnly(r.binding.Protocol) })
 		err := transferRelays(ctx, candidates, quota)
 		switch {
 		case errors.Is(err, standby.ErrRefused):

@@ -32,6 +32,8 @@ type steering struct {
 	lag        settingsLag
 	cpuPercent atomic.Int32
 	logLatency atomic.Int64
+	// isShedding is set while sessions move to other proxies because of this one's load.
+	isShedding atomic.Bool
 	// closedClaims maps the steer.Flow of a closed connection to its steer.Claim, until
 	// the kernel has delivered its output.
 	closedClaims sync.Map
@@ -50,8 +52,11 @@ func (s *server) maintainKernelState(ctx context.Context) {
 	}
 }
 
-// checkSteering says why attackers' packets do not reach the proxy.
+// checkSteering says why attackers' packets do not reach the proxy, or its sessions leave it.
 func (s *server) checkSteering() error {
+	if s.steering.isShedding.Load() {
+		return errors.New("overloaded: the proxy is far busier or slower than the others, and moves sessions to them")
+	}
 	return errors.Join(s.steering.kernelErr.Get(), s.steering.endpoint.CheckContact(), s.checkSettings())
 }
 
@@ -92,7 +97,13 @@ func (s *server) getProbeStatus() flowtable.Status {
 		LoadPercent: uint8(failpoint.Override("load-percent", min(max(int(s.steering.cpuPercent.Load()), connectionPercent), math.MaxUint8), s.node.Name)),
 		HomesDigest: s.shards.computeHomesDigest(s.placement.Load()),
 		LogLatency:  failpoint.Override("log-latency", time.Duration(s.steering.logLatency.Load())),
+		HasStandbys: s.hasStandbys(),
 	}
+}
+
+// hasStandbys is false with the packet splice, whose sessions cannot move.
+func (s *server) hasStandbys() bool {
+	return s.splicer == nil && !s.settings.Load().deployment.Sessions.DisableTakeover && s.placement.Load().CountInCell > 1 && s.standbys.CountUnprotected() == 0
 }
 
 func (s *server) handleSwitchCalls(mux *http.ServeMux) {
