@@ -176,6 +176,13 @@ func (c *channel) acknowledgeLocked(isDeferred bool) {
 	c.getPathLocked().sendFrame(acknowledgement)
 }
 
+// GetBufferedSize returns the cost of the frames that this end or its peer has not read.
+func (c *channel) GetBufferedSize() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.unreadCost + c.sent.unreadCost
+}
+
 func (c *channel) hasBufferedMessage() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -32,3 +32,9 @@ type BacklogObserver interface {
 	// HandleBacklogSent must not block.
 	HandleBacklogSent()
 }
+
+// Buffered is a Conn that can hold much data in transit.
+type Buffered interface {
+	// GetBufferedSize returns the size of that data. It does not block.
+	GetBufferedSize() int
+}

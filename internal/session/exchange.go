@@ -17,6 +17,8 @@ type exchange struct {
 	// inputOffset is that of the first input in the transcript, if hasInput is set, and submitOffset that of the last command.
 	inputOffset, submitOffset int64
 	hasInput                  bool
+	// uploadSize is that of the data of an opaque request, such as a write of SFTP.
+	uploadSize int
 	// maySleep is set from an Approximate output until a refusal.
 	maySleep bool
 	// hasHiddenWrite is set by an input that may write on a third-party decoy.
@@ -87,6 +89,9 @@ func (dp *dispatcher) joinExchange(input protocol.Message) *exchange {
 	if !continued && (x == nil || !x.unsolicited && !input.Has(protocol.Interactive)) {
 		x = &exchange{channel: input.Channel}
 		dp.exchanges = append(dp.exchanges, x)
+	}
+	if !continued && input.Has(protocol.Opaque) {
+		x.uploadSize = len(input.Data)
 	}
 	x.unsolicited, x.interactive = false, input.Has(protocol.Interactive)
 	x.readsTerminal = x.interactive && x.submitted

@@ -104,7 +104,7 @@ func (c *connection) admitConnection() (cause string, err error) {
 	if c.probe != probeNone { // probeLimiter has counted it.
 		return "", nil
 	}
-	if err := c.server.pressure.WaitForTurn(c.socket.ctx, c.getSourceKey()); err != nil {
+	if err := c.server.pressure.WaitForTurn(c.socket.ctx, c.getSourceKey(), c.getDescriptor().UnsupportedTimeout); err != nil {
 		return "overload", err
 	}
 	return "limit", c.server.admission.admitOccupant(c, c.settings.deployment.Sessions, true)
@@ -146,4 +146,13 @@ func (c *connection) closeAsIdle() {
 		notices = append(notices, notifier.BuildTimeoutNotice(r.binding))
 	}
 	r.step(func(now time.Duration) { r.machine.CloseAsIdle(now, errEvicted.Error(), notices) })
+}
+
+// waitObserver takes the times for which the output of a connection has waited.
+type waitObserver connection
+
+func (o *waitObserver) Observe(seconds float64) {
+	if o.server.metrics.captureWait.Observe(seconds); o.relay.Load() != nil {
+		o.server.pressure.ObserveCommitWait(time.Duration(seconds * float64(time.Second)))
+	}
 }

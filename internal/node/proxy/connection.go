@@ -111,7 +111,7 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 func (s *server) newConnection(ctx context.Context, current *settings, socket *net.TCPConn, binding protocol.Binding, log *writer.Stream) *connection {
 	c := &connection{server: s, tcp: socket, settings: current, binding: binding, profile: current.profiles[binding.Persona], adapter: current.adapters[binding.GetAttackerProtocol()]}
 	c.arrivalTime, c.socket.queue.changed.L = time.Now(), &c.socket.queue.mutex
-	c.socket.log, c.socket.waitSeconds = log, s.metrics.captureWait
+	c.socket.log, c.socket.waitSeconds = log, (*waitObserver)(c)
 	c.socket.ctx, c.socket.cancel = context.WithCancelCause(context.WithoutCancel(ctx)) // trackConnection ends it.
 	c.socket.capacityContext, c.socket.cancelCapacityWait = context.WithCancelCause(c.socket.ctx)
 	return c

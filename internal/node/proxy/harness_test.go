@@ -51,6 +51,8 @@ type testProxy struct {
 // testHost answers each command with the number of commands that its leg has run.
 type testHost struct {
 	openCount, crashCount atomic.Int64
+	// turn delays all replies while it is locked.
+	turn sync.RWMutex
 }
 
 func (*testHost) HandleFrame(link.Frame) error                 { return nil }
@@ -92,6 +94,8 @@ type testDecoy struct {
 }
 
 func (d *testDecoy) Respond(input protocol.Message) ([]protocol.Message, bool) {
+	d.host.turn.RLock()
+	defer d.host.turn.RUnlock()
 	d.commandCount++
 	reply := fmt.Sprint(d.commandCount)
 	switch {

@@ -69,6 +69,7 @@ type relay struct {
 	// replacementDecoy gets the next cheap leg after a takeover. It has produced the transcript, which no other may reproduce.
 	replacementDecoy string
 	splice           spliceState
+	bufferSizes      bufferSizes
 }
 
 type sentInput struct {
@@ -237,6 +238,7 @@ func (r *relay) readAttacker() {
 		}
 		r.submitLoggedInput(input, sequence)
 		r.waitForInputCapacity()
+		r.waitForUploadTurn(input)
 		if runSize += input.Size(); runSize >= yieldSize {
 			runSize = 0
 			// An adapter can expand one read into many inputs. Its next read reports an error.
@@ -285,9 +287,14 @@ func (r *relay) waitForInputCapacity() {
 		return
 	}
 	defer time.AfterFunc(inputStallTimeout, func() { r.abort("input stalled") }).Stop()
+	r.pauseReaderLocked(func() bool { return r.machine.GetQueuedInputSize() >= limit })
+}
+
+// pauseReaderLocked lets the session commit while isBlocked is true.
+func (r *relay) pauseReaderLocked(isBlocked func() bool) {
 	r.commits.isReaderActive.Store(false)
 	r.commitIfDueLocked()
-	for r.closeReason == "" && (r.machine.GetQueuedInputSize() >= limit || r.owner.phase != ownerRunning) {
+	for r.closeReason == "" && (isBlocked() || r.owner.phase != ownerRunning) {
 		r.progress.Wait()
 	}
 	r.commits.isReaderActive.Store(true)

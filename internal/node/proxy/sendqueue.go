@@ -206,6 +206,13 @@ func (q *sendQueue) close() {
 	q.setErrorLocked(net.ErrClosed)
 }
 
+// getSize returns that of all chunks.
+func (q *sendQueue) getSize() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return int(q.endOffset - q.firstOffset)
+}
+
 // getRetainedSize returns the size of the chunks that are written, and the offset after them.
 func (q *sendQueue) getRetainedSize() (size int, writtenOffset uint64) {
 	q.mutex.Lock()

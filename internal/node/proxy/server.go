@@ -53,6 +53,7 @@ type server struct {
 	copyQueues  [2]copyQueue
 	standbys    *standby.Node
 	admission   admission
+	buffers     bufferMonitor
 	probes      probeLimiter
 	pressure    pressure.Controller
 	work        workLimiter

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/dataplane/rawtcp"
 )
@@ -42,9 +43,10 @@ func (w *waitCounter) addTick() time.Duration {
 
 // monitorStalls checks the sockets of the connections that wait for the log,
 // until ctx ends. They do not read, and so cannot detect a close themselves.
-// It also makes the commits that no event causes.
+// It also makes the commits that no event causes, and bounds the buffers.
 func (s *server) monitorStalls(ctx context.Context) {
 	for sleep.For(ctx, stallCheckInterval) {
+		var users []bufferUser
 		for key := range s.connections.Range {
 			c := key.(*connection)
 			if duration := max(c.socket.capacityWait.addTick(), c.socket.barrierWait.addTick()); duration > 0 {
@@ -52,8 +54,10 @@ func (s *server) monitorStalls(ctx context.Context) {
 			}
 			if r := c.relay.Load(); r != nil {
 				r.reviewCommits()
+				users = append(users, r)
 			}
 		}
+		s.buffers.reviewBuffers(users, failpoint.Override("total-buffer-limit", totalBufferLimit))
 	}
 }
 

@@ -67,17 +67,24 @@ func (c *serverConn) discardOutputs(messages []protocol.Message) error {
 }
 
 func (c *serverConn) waitForBacklog() error {
-	for c.err == nil {
-		backlogSize := 0
-		for _, channel := range c.Channels {
-			backlogSize += channel.BacklogSize
-		}
-		if backlogSize <= maxBacklogSize {
-			break
-		}
+	for c.err == nil && c.sumBacklogs() > maxBacklogSize {
 		c.changed.Wait()
 	}
 	return c.err
+}
+
+func (c *serverConn) sumBacklogs() (size int) {
+	for _, channel := range c.Channels {
+		size += channel.BacklogSize
+	}
+	return size
+}
+
+// GetBufferedSize implements protocol.Buffered.
+func (c *serverConn) GetBufferedSize() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.sumBacklogs() + len(c.unwritten) + len(c.unread)
 }
 
 // HasBacklog implements protocol.FlowController.

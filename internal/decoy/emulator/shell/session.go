@@ -27,6 +27,8 @@ const (
 	channelCountLimit = 1024
 	// outputSizeLimit is the unread output from which processes and Write block.
 	outputSizeLimit = 1 << 20
+	// batchSizeLimit is the size from which Read takes no further output at once.
+	batchSizeLimit = 128 << 10
 )
 
 type emulator struct{ profile *profile.Profile }
@@ -80,8 +82,10 @@ type session struct {
 	credits *shell.OutputCredits
 	// withheld holds the messages that have left output and wait for a credit of their channel.
 	withheld map[uint32]*messageQueue
-	// ready holds those that Read returns next.
+	// ready holds those that Read takes next.
 	ready messageQueue
+	// batch holds those that Read has taken, and returns without the mutex.
+	batch messageQueue
 }
 
 func (e emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
@@ -97,7 +101,9 @@ func (e emulator) OpenWithSinkhole(binding protocol.Binding, sinkhole decoy.Sink
 		defer s.mutex.Unlock()
 		s.advance(nil)
 	})
-	if err := s.system.AddVariety(); err != nil {
+	// An open waits for its turn as a short command does, so that the proxy's admission measures that queue.
+	var err error
+	if s.system.Task.RunWork(func() { err = s.system.AddVariety() }); err != nil {
 		s.system.Close()
 		return nil, fmt.Errorf("add the files of the address's role: %w", err)
 	}
@@ -106,31 +112,37 @@ func (e emulator) OpenWithSinkhole(binding protocol.Binding, sinkhole decoy.Sink
 	return probedConn{shell.DeferEmulatorCloses(s), s, s.system.Task}, nil
 }
 
-func (s *session) Write(inputs ...protocol.Message) error {
+// Write releases the mutex between inputs. Each waits for its turn on a busy host, and Read must not wait for them all.
+func (s *session) Write(inputs ...protocol.Message) (err error) {
+	for _, input := range inputs {
+		err = s.writeInput(input)
+	}
+	return err
+}
+
+func (s *session) writeInput(input protocol.Message) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, input := range inputs {
-		if input.Kind == protocol.KindCredit {
-			s.credits.AddCredit(input.Channel)
-			s.changed.Broadcast()
-			continue
-		}
-		if input.Kind == protocol.KindStateCheck {
-			s.waitForSleeps()
-		}
-		if s.waitForCapacity(input); s.err == nil && isStateInput(input) {
-			s.handleStateInput(input)
-			continue
-		}
-		if c := s.channels[input.Channel]; s.err != nil || s.isHalfClosed && input.Kind != shell.KindHangUp || c != nil && c.deferInput(input) {
-			continue
-		}
-		s.setReplayLag(input)
-		outputCount := len(s.output)
-		s.advance(&input)
-		if !input.Has(protocol.Continue) {
-			s.markImmediate(input.Channel, outputCount)
-		}
+	if input.Kind == protocol.KindCredit {
+		s.credits.AddCredit(input.Channel)
+		s.changed.Broadcast()
+		return s.err
+	}
+	if input.Kind == protocol.KindStateCheck {
+		s.waitForSleeps()
+	}
+	if s.waitForCapacity(input); s.err == nil && isStateInput(input) {
+		s.handleStateInput(input)
+		return s.err
+	}
+	if c := s.channels[input.Channel]; s.err != nil || s.isHalfClosed && input.Kind != shell.KindHangUp || c != nil && c.deferInput(input) {
+		return s.err
+	}
+	s.setReplayLag(input)
+	outputCount := len(s.output)
+	s.advance(&input)
+	if !input.Has(protocol.Continue) {
+		s.markImmediate(input.Channel, outputCount)
 	}
 	return s.err
 }
@@ -156,23 +168,33 @@ func (s *session) markImmediate(channelNumber uint32, startIndex int) {
 }
 
 func (s *session) Read() (protocol.Message, error) {
+	if len(s.batch.messages) == 0 {
+		if err := s.takeBatch(); err != nil {
+			return protocol.Message{}, err
+		}
+	}
+	return s.batch.popMessage(), nil
+}
+
+// takeBatch takes several messages, since the mutex may not be free again before the next input has had its turn.
+func (s *session) takeBatch() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for s.err == nil {
-		switch {
-		case len(s.ready.messages) > 0:
-			return s.ready.popMessage(), nil
-		case s.takeStateOutput():
-		case s.releaseWithheldOutput():
-		case len(s.output) > 0:
+		switch hasSpace := s.ready.size < batchSizeLimit; {
+		case hasSpace && (s.takeStateOutput() || s.releaseWithheldOutput()):
+		case hasSpace && len(s.output) > 0:
 			s.takeOutput()
+		case len(s.ready.messages) > 0:
+			s.batch, s.ready = s.ready, s.batch
+			return nil
 		case s.isHalfClosed && len(s.channels) == 0 && len(s.withheld) == 0:
-			return protocol.Message{}, io.EOF
+			return io.EOF
 		default:
 			s.changed.Wait()
 		}
 	}
-	return protocol.Message{}, s.err
+	return s.err
 }
 
 func (s *session) Close() error {

@@ -18,17 +18,22 @@ import (
 const (
 	// interval is the period to which an allowance applies.
 	interval = 100 * time.Millisecond
-	// waitTimeout is the wait after which a new connection is refused. Many clients leave after 10 s, and a greeting must precede that.
+	// waitTimeout is the wait for a rising allowance after which a connection is refused. Many clients leave after 10 s, and a greeting must precede that.
 	waitTimeout = 8 * time.Second
 	// The queueing delays that count as Congested. The log's includes a sync, which some disks take long for.
 	openDelayLimit, logDelayLimit = 20 * time.Millisecond, 80 * time.Millisecond
 	// burstIntervalCount exceeds the congestion that a burst of triggers or a failover causes for a second.
 	burstIntervalCount = 16
+	// Of those, rampIntervalCount may have half of stallDelayLimit. A stall that has built up so is no burst.
+	rampIntervalCount = 12
 	// A quiet proxy admits initialAllowance connections for each processor in an interval, and follows a flood by rampFactor.
 	initialAllowance, rampFactor = 8, 1.125
 	// The gain changes by these factors in each interval. From maximumGain on, the overload is over.
 	gainDecrease, gainIncrease = 0.9, 1.04
 	minimumGain, maximumGain   = 0.25, 4
+	// At stallDelayLimit the gain halves until it is stalledGain, since minimumGain can still admit more than a small
+	// machine carries. It returns to minimumGain by gainRecovery, so that a few fast samples do not undo that.
+	stalledGain, gainRecovery = 0.01, 1.25
 	// minimumDepartureRate lets connections in, and so samples, while none ends.
 	minimumDepartureRate = 2
 	// guaranteedCores is the CPU use up to which the proxy is not the cause of a congestion.
@@ -46,13 +51,14 @@ var ErrOverloaded = errors.New("the proxy is overloaded")
 // Controller is safe for concurrent use. Its zero value admits everything until Start.
 type Controller struct {
 	opens, logWaits gauge
-	// Each kind has its own median, or the many samples of the log would hide saturated cheap hosts.
-	openStalls, logStalls gauge
-	saturation            saturationGauge
-	handoffs              handoffGauge
-	level                 atomic.Int32
-	isOverloaded          atomic.Bool
-	departureCount        atomic.Int64
+	// Each kind has its own median, or the many samples of the log would hide saturated cheap hosts,
+	// and those of handshakes, which wait for no standby and no visit, would hide the stalls of admitted sessions.
+	openStalls, logStalls, commitStalls gauge
+	saturation                          saturationGauge
+	handoffs                            handoffGauge
+	level                               atomic.Int32
+	isOverloaded                        atomic.Bool
+	departureCount                      atomic.Int64
 
 	mutex sync.Mutex
 	// allowance is added to credit in each interval. It is 0 before Start.
@@ -100,21 +106,31 @@ func (c *Controller) ObserveLogWait(latency time.Duration) {
 	c.logStalls.addSample(latency, stallDelayLimit)
 }
 
+// ObserveCommitWait also takes such a time if the session has finished its handshake.
+func (c *Controller) ObserveCommitWait(latency time.Duration) {
+	c.commitStalls.addSample(latency, stallDelayLimit)
+}
+
 // GetLevel takes no lock.
 func (c *Controller) GetLevel() Level { return Level(c.level.Load()) }
 
 // IsOverloaded reports whether connections wait because of a lasting congestion.
 func (c *Controller) IsOverloaded() bool { return c.isOverloaded.Load() }
 
-// WaitForTurn returns nil once a new connection from source may be served.
-func (c *Controller) WaitForTurn(ctx context.Context, source netip.Addr) error {
+// WaitForTurn returns nil once a new connection from source may be served. In an overload, it
+// refuses the connection after overloadTimeout, which must be shorter than the timeouts of its protocol's clients.
+func (c *Controller) WaitForTurn(ctx context.Context, source netip.Addr, overloadTimeout time.Duration) error {
 	c.mutex.Lock()
 	if c.allowance == 0 || c.credit >= 1 {
 		c.spendCreditLocked()
 		c.mutex.Unlock()
 		return nil
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, waitTimeout, ErrOverloaded)
+	timeout := waitTimeout
+	if c.gain > 0 {
+		timeout = overloadTimeout
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, ErrOverloaded)
 	defer cancel()
 	added := waiter{ctx: ctx, admitted: make(chan struct{})}
 	isAdded := c.backlog.addWaiter(source, added)
@@ -140,7 +156,8 @@ func (c *Controller) spendCreditLocked() {
 func (c *Controller) finishInterval(usedCores float64) {
 	c.handoffs.finishInterval()
 	level := max(c.opens.computeLevel(), c.logWaits.computeLevel())
-	stallLevel := max(c.openStalls.computeLevel(), c.logStalls.computeLevel())
+	commitLevel := c.commitStalls.computeLevel()
+	stallLevel := max(c.openStalls.computeLevel(), c.logStalls.computeLevel(), commitLevel)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.usedCores = rateDecay*c.usedCores + (1-rateDecay)*usedCores
@@ -150,7 +167,10 @@ func (c *Controller) finishInterval(usedCores float64) {
 	}
 	c.level.Store(int32(level))
 	standingLevel := min(level, max(c.opens.findLevel(standingShare), c.logWaits.findLevel(standingShare)))
-	c.adjustGainLocked(max(standingLevel, stallLevel, c.saturation.finishInterval(c.usedCores)))
+	c.adjustGainLocked(max(standingLevel, stallLevel, c.saturation.finishInterval(c.usedCores)), stallLevel == Congested)
+	if c.gain == 0 && commitLevel == Elevated && c.congestedCount < rampIntervalCount {
+		c.congestedCount += 2 // One of them undoes the decrement of adjustGainLocked.
+	}
 	c.allowance = min(rampFactor*c.allowance, max(2*float64(c.admittedCount), c.quietAllowance))
 	if c.gain > 0 {
 		c.allowance = c.gain * max(c.departureRate, minimumDepartureRate)
@@ -162,7 +182,7 @@ func (c *Controller) finishInterval(usedCores float64) {
 	c.isOverloaded.Store(c.gain > 0 && c.backlog.count > 0)
 }
 
-func (c *Controller) adjustGainLocked(level Level) {
+func (c *Controller) adjustGainLocked(level Level, isStalled bool) {
 	switch {
 	case c.gain == 0 && level != Congested:
 		c.congestedCount = max(c.congestedCount-1, 0)
@@ -170,6 +190,10 @@ func (c *Controller) adjustGainLocked(level Level) {
 		if c.congestedCount++; c.congestedCount == burstIntervalCount {
 			c.gain, c.congestedCount = 1, 0
 		}
+	case isStalled:
+		c.gain = max(min(c.gain, 1)/2, stalledGain)
+	case c.gain < minimumGain:
+		c.gain *= gainRecovery
 	case level == Congested:
 		c.gain = max(min(c.gain, 1)*gainDecrease, minimumGain)
 	case level == Elevated:

@@ -2,6 +2,7 @@ package pressure
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"sync"
@@ -34,7 +35,7 @@ func offerConnections(t *testing.T, rate int, usedCores float64, getLatency func
 			}
 			clients.Go(func() {
 				startTime := time.Now()
-				err := i.WaitForTurn(context.Background(), source)
+				err := i.WaitForTurn(context.Background(), source, waitTimeout)
 				mutex.Lock()
 				defer mutex.Unlock()
 				if time.Since(startTime) > 0 {
@@ -160,7 +161,7 @@ func TestTwiceTheCapacityIsServedAtNearlyAllOfIt(t *testing.T) {
 			for range rate * int(duration.Seconds()) {
 				source, sessionTime := netip.AddrFrom4([4]byte{198, 18, byte(random.IntN(256)), 1}), time.Duration(random.ExpFloat64()*float64(meanDuration))
 				clients.Go(func() {
-					if c.WaitForTurn(t.Context(), source) != nil {
+					if c.WaitForTurn(t.Context(), source, waitTimeout) != nil {
 						return
 					}
 					utilization := float64(liveCount.Add(1)) / (capacity * meanDuration.Seconds())
@@ -202,12 +203,60 @@ func TestPausesOfAMachineWithIdleTimeDelayNoConnection(t *testing.T) {
 		c.ObserveOpen("decoy", time.Millisecond)
 		for startTime := time.Now(); time.Since(startTime) < time.Minute; time.Sleep(time.Millisecond) {
 			arrivalTime := time.Now()
-			if err := c.WaitForTurn(t.Context(), netip.IPv6Loopback()); err != nil || time.Since(arrivalTime) > 0 {
+			if err := c.WaitForTurn(t.Context(), netip.IPv6Loopback(), waitTimeout); err != nil || time.Since(arrivalTime) > 0 {
 				t.Fatalf("after %s, a connection waited %s with the error %v", arrivalTime.Sub(startTime), time.Since(arrivalTime), err)
 			}
 			// An open passes several queues, so it waits for twice the backlog of one.
 			backlog := max(pause-time.Duration((1-utilization)*float64(time.Since(startTime)%period)), 0)
 			c.ObserveOpen("decoy", time.Millisecond+2*backlog)
+		}
+	})
+}
+
+// The handshakes of new connections wait only for the log, and give most of the samples.
+func TestStalledSessionsStopAdmissionOnASmallMachine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate = 5
+		var c Controller
+		var admittedCount atomic.Int64
+		var clients sync.WaitGroup
+		c.Start(t.Context(), 1, newCPUClock(guaranteedCores/2))
+		c.ObserveLogWait(time.Millisecond)
+		c.ObserveCommitWait(time.Millisecond)
+		for index := range time.Minute / interval {
+			for range 5 {
+				c.ObserveLogWait(time.Millisecond)
+			}
+			for range 2 {
+				c.ObserveLogWait(time.Second)
+				c.ObserveCommitWait(time.Second)
+			}
+			if index%(time.Second/interval/rate) == 0 {
+				clients.Go(func() {
+					if c.WaitForTurn(t.Context(), netip.IPv6Loopback(), time.Second) == nil {
+						admittedCount.Add(1)
+					}
+				})
+			}
+			time.Sleep(interval)
+		}
+		if clients.Wait(); admittedCount.Load() > 6*rate {
+			t.Errorf("%d of %d connections were admitted, expected at most %d", admittedCount.Load(), 60*rate, 6*rate)
+		}
+		time.Sleep(5 * time.Second)
+		for range 2 * initialAllowance {
+			if err := c.WaitForTurn(t.Context(), netip.IPv6Loopback(), time.Second); err != nil {
+				t.Fatalf("5 s after the stall, a connection got the error %v", err)
+			}
+		}
+	})
+}
+
+func TestOverloadRefusesAConnectionBeforeItsClientsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, startTime := Controller{allowance: stalledGain, gain: stalledGain}, time.Now()
+		if err := c.WaitForTurn(t.Context(), netip.IPv6Loopback(), time.Second); !errors.Is(err, ErrOverloaded) || time.Since(startTime) != time.Second {
+			t.Errorf("the error is %v after %s, expected a refusal after 1 s", err, time.Since(startTime))
 		}
 	})
 }
