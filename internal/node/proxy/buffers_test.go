@@ -30,7 +30,7 @@ func (u *testBufferUser) measureBuffers() bufferSizes    { return bufferSizes{to
 func (u *testBufferUser) closeForBuffers()               { u.isClosed = true }
 
 func TestFullBuffersCloseTheHeaviestAndStalledSessions(t *testing.T) {
-	for limitMiB, expectedIndexes := range map[int][]int{20: nil, 19: {1}, 14: {1, 4}, 10: {1, 3, 4}} {
+	for limitMiB, expectedIndexes := range map[int][]int{20: nil, 19: {1}, 14: {1, 4}, 9: {1, 3, 4}} {
 		var users []bufferUser
 		for _, user := range []testBufferUser{
 			{sourceIndex: 1, idleTime: time.Hour},
