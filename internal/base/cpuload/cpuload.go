@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/base/sleep"
 )
@@ -61,12 +62,28 @@ func WatchUsage(ctx context.Context, report func(percent int)) {
 	})
 }
 
+// sumUsableTimes omits the CPUs outside the process's affinity mask, whose idle time does not help it.
+func sumUsableTimes(statistics procfs.Stat) (sum procfs.CPUStat) {
+	var usable unix.CPUSet
+	if unix.SchedGetaffinity(0, &usable) != nil { // The machine has more CPUs than a mask holds.
+		return statistics.CPUTotal
+	}
+	for index, times := range statistics.CPU {
+		if usable.IsSet(int(index)) {
+			sum.User += sumUsedTime(times) - times.Steal
+			sum.Steal += times.Steal
+			sum.Idle += times.Idle + times.Iowait
+		}
+	}
+	return sum
+}
+
 func watchTimes(ctx context.Context, report func(procfs.CPUStat)) {
 	system, err := procfs.NewDefaultFS()
 	for ; err == nil && ctx.Err() == nil; sleep.For(ctx, Interval) {
 		var statistics procfs.Stat
 		statistics, err = system.Stat()
-		report(statistics.CPUTotal)
+		report(sumUsableTimes(statistics))
 	}
 	if err != nil {
 		slog.Warn("cannot read the CPU load", "error", err)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 func TestStolenTimeOutweighsUsedTime(t *testing.T) {
@@ -21,5 +22,21 @@ func TestStolenTimeOutweighsUsedTime(t *testing.T) {
 		if percent != phase.expected {
 			t.Errorf("%+v gave %d%%", phase, percent)
 		}
+	}
+}
+
+func TestIdleTimeOutsideTheAffinityMaskIsIgnored(t *testing.T) {
+	var usable unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &usable); err != nil {
+		t.Fatal(err)
+	}
+	statistics := procfs.Stat{CPU: map[int64]procfs.CPUStat{}}
+	for index := range 1024 {
+		if statistics.CPU[int64(index)] = (procfs.CPUStat{Idle: 1}); usable.IsSet(index) {
+			statistics.CPU[int64(index)] = procfs.CPUStat{System: 1}
+		}
+	}
+	if sum := sumUsableTimes(statistics); sum.Idle != 0 || sumUsedTime(sum) != float64(usable.Count()) {
+		t.Errorf("the sum is %+v, expected %d busy CPUs and no idle one", sum, usable.Count())
 	}
 }

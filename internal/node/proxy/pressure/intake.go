@@ -167,6 +167,9 @@ func (c *Controller) finishInterval(usedCores float64) {
 	}
 	c.level.Store(int32(level))
 	standingLevel := min(level, max(c.opens.findLevel(standingShare), c.logWaits.findLevel(standingShare)))
+	if c.saturation.cpuPercent.Load() >= saturatedPercent { // No queue empties on a machine without idle time.
+		standingLevel = level
+	}
 	c.adjustGainLocked(max(standingLevel, stallLevel, c.saturation.finishInterval(c.usedCores)), stallLevel == Congested)
 	if c.gain == 0 && commitLevel == Elevated && c.congestedCount < rampIntervalCount {
 		c.congestedCount += 2 // One of them undoes the decrement of adjustGainLocked.

@@ -32,3 +32,19 @@ func TestShortQueuesLimitAdmissionOnlyOnASaturatedMachine(t *testing.T) {
 		}
 	}
 }
+
+func TestMedianDelayLimitsAdmissionOnlyWithoutIdleTime(t *testing.T) {
+	for cpuPercent, expected := range map[int]bool{60: false, 95: true} {
+		var c Controller
+		c.ObserveCPULoad(cpuPercent)
+		for range 5 * time.Second / interval {
+			for index := range 10 {
+				c.ObserveOpen("decoy", time.Millisecond+time.Duration(index/3)*openDelayLimit)
+			}
+			c.finishInterval(saturatedCores / 2.0)
+		}
+		if isLimited := c.gain > 0; isLimited != expected {
+			t.Errorf("at %d%% of the CPU time, isLimited is %t, expected %t", cpuPercent, isLimited, expected)
+		}
+	}
+}
