@@ -31,7 +31,7 @@ const (
 	// The gain changes by these factors in each interval. From maximumGain on, the overload is over.
 	gainDecrease, gainIncrease = 0.9, 1.04
 	minimumGain, maximumGain   = 0.25, 4
-	// At stallDelayLimit the gain halves until it is stalledGain, since minimumGain can still admit more than a small
+	// While commits wait for stallDelayLimit, the gain halves until it is stalledGain, since minimumGain can still admit more than a small
 	// machine carries. It returns to minimumGain by gainRecovery, so that a few fast samples do not undo that.
 	stalledGain, gainRecovery = 0.01, 1.25
 	// minimumDepartureRate lets connections in, and so samples, while none ends.
@@ -51,9 +51,10 @@ var ErrOverloaded = errors.New("the proxy is overloaded")
 // Controller is safe for concurrent use. Its zero value admits everything until Start.
 type Controller struct {
 	opens, logWaits gauge
-	// Each kind has its own median, or the many samples of the log would hide saturated cheap hosts,
-	// and those of handshakes, which wait for no standby and no visit, would hide the stalls of admitted sessions.
-	openStalls, logStalls, commitStalls gauge
+	// Each kind has its own median, or the many samples of the log would hide saturated cheap hosts.
+	openStalls, logStalls gauge
+	// commitStalls omits handshakes, which wait for no standby and no visit.
+	commitStalls sourceGauge
 	saturation                          saturationGauge
 	handoffs                            handoffGauge
 	level                               atomic.Int32
@@ -107,8 +108,8 @@ func (c *Controller) ObserveLogWait(latency time.Duration) {
 }
 
 // ObserveCommitWait also takes such a time if the session has finished its handshake.
-func (c *Controller) ObserveCommitWait(latency time.Duration) {
-	c.commitStalls.addSample(latency, stallDelayLimit)
+func (c *Controller) ObserveCommitWait(source netip.Addr, latency time.Duration) {
+	c.commitStalls.addSourceSample(source, latency, stallDelayLimit)
 }
 
 // GetLevel takes no lock.
@@ -156,7 +157,7 @@ func (c *Controller) spendCreditLocked() {
 func (c *Controller) finishInterval(usedCores float64) {
 	c.handoffs.finishInterval()
 	level := max(c.opens.computeLevel(), c.logWaits.computeLevel())
-	commitLevel := c.commitStalls.computeLevel()
+	commitLevel := c.commitStalls.finishInterval()
 	stallLevel := max(c.openStalls.computeLevel(), c.logStalls.computeLevel(), commitLevel)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -170,7 +171,7 @@ func (c *Controller) finishInterval(usedCores float64) {
 	if c.saturation.cpuPercent.Load() >= saturatedPercent { // No queue empties on a machine without idle time.
 		standingLevel = level
 	}
-	c.adjustGainLocked(max(standingLevel, stallLevel, c.saturation.finishInterval(c.usedCores)), stallLevel == Congested)
+	c.adjustGainLocked(max(standingLevel, stallLevel, c.saturation.finishInterval(c.usedCores)), commitLevel == Congested)
 	if c.gain == 0 && commitLevel == Elevated && c.congestedCount < rampIntervalCount {
 		c.congestedCount += 2 // One of them undoes the decrement of adjustGainLocked.
 	}

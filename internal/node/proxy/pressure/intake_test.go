@@ -222,14 +222,14 @@ func TestStalledSessionsStopAdmissionOnASmallMachine(t *testing.T) {
 		var clients sync.WaitGroup
 		c.Start(t.Context(), 1, newCPUClock(guaranteedCores/2))
 		c.ObserveLogWait(time.Millisecond)
-		c.ObserveCommitWait(time.Millisecond)
+		c.ObserveCommitWait(netip.IPv6Loopback(), time.Millisecond)
 		for index := range time.Minute / interval {
 			for range 5 {
 				c.ObserveLogWait(time.Millisecond)
 			}
-			for range 2 {
+			for number := range byte(2) {
 				c.ObserveLogWait(time.Second)
-				c.ObserveCommitWait(time.Second)
+				c.ObserveCommitWait(netip.AddrFrom4([4]byte{198, 18, byte(index % 10), number}), time.Second)
 			}
 			if index%(time.Second/interval/rate) == 0 {
 				clients.Go(func() {
@@ -259,4 +259,17 @@ func TestOverloadRefusesAConnectionBeforeItsClientsTimeout(t *testing.T) {
 			t.Errorf("the error is %v after %s, expected a refusal after 1 s", err, time.Since(startTime))
 		}
 	})
+}
+
+func TestSlowCommitsOfOneSourceStopNoAdmission(t *testing.T) {
+	var c Controller
+	c.ObserveCommitWait(netip.IPv6Unspecified(), time.Millisecond)
+	for range time.Minute / interval {
+		for range 100 {
+			c.ObserveCommitWait(netip.IPv6Loopback(), time.Second)
+		}
+		if c.finishInterval(1); c.gain != 0 {
+			t.Fatalf("the gain is %.2f, expected no limit", c.gain)
+		}
+	}
 }
