@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"sync"
 
@@ -131,25 +132,23 @@ func (s *sandboxSlot) writeRecord(ctx context.Context, record io.Writer) (kind d
 	if err != nil {
 		return kind, err
 	}
-	var data []byte
-	if kind = decoy.RecordChange; request.DropsBaseline {
-		kind, data = decoy.RecordBase, encodeSnapshotPrefix(s.origin.getImageDigest())
-	}
-	if data, err = appendWithSharedBlocks(data, changes, s.listSharedBlocks()); err != nil {
-		return kind, err
-	}
-	if layers := s.sandbox.ListLayers(); request.DropsBaseline && len(layers) > 1 {
-		if layers[0] != s.origin.options.Layers[0] {
-			return kind, errors.New("the slot has the template of an earlier release or image")
-		}
-		data = append(data, s.origin.template.changes...)
-	}
-	if len(data) == 0 && bytes.Equal(state, s.records.comparedState) {
+	if len(changes) == 0 && bytes.Equal(state, s.records.comparedState) {
 		return decoy.RecordNone, nil
 	}
+	var prefix, template []byte
+	if kind = decoy.RecordChange; request.DropsBaseline {
+		kind, prefix = decoy.RecordBase, encodeSnapshotPrefix(s.origin.getImageDigest())
+		if layers := s.sandbox.ListLayers(); len(layers) > 1 {
+			if template = s.origin.template.changes; layers[0] != s.origin.options.Layers[0] {
+				return kind, errors.New("the slot has the template of an earlier release or image")
+			}
+		}
+	}
 	s.records.comparedState, header.ShownUsage = state, new(s.sandbox.ReadShownUsage())
-	if data, err = appendCommit(data, header); err == nil {
-		_, err = record.Write(data)
+	changes, encodingErr := replaceSharedBlocks(changes, s.listSharedBlocks())
+	commit, err := encodeCommit(header)
+	if err = errors.Join(err, encodingErr); err == nil {
+		_, err = (&net.Buffers{prefix, template, changes, commit}).WriteTo(record)
 	}
 	return kind, err
 }
@@ -170,10 +169,10 @@ func encodeSnapshotPrefix(imageDigest string) []byte {
 	return fmt.Appendf(nil, "{\"image\":%q,\"changes\":true}\n", imageDigest)
 }
 
-func appendCommit(changes []byte, header sandboxHeader) ([]byte, error) {
+func encodeCommit(header sandboxHeader) ([]byte, error) {
 	header.Layers, header.ImageDigest = nil, ""
 	encoded, err := exactjson.Marshal(header)
-	return control.AppendFileChange(changes, control.FileChange{Kind: control.Commit, Data: encoded}), err
+	return control.AppendFileChange(nil, control.FileChange{Kind: control.Commit, Data: encoded}), err
 }
 
 func newChangeWriter(output io.Writer) func(control.FileChange) error {

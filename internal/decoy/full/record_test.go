@@ -13,8 +13,10 @@ import (
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/decoy"
+	"decoysplice/internal/decoy/sandbox"
 	"decoysplice/internal/decoy/sandbox/control"
 	"decoysplice/internal/protocol"
+	shellprotocol "decoysplice/internal/protocol/shell"
 )
 
 // recordLog is what a visit's owners keep of a slot.
@@ -70,6 +72,31 @@ func startRecordedShell(t testing.TB, machine *Machine, clockTick time.Duration)
 	return s
 }
 
+// scanMode selects how scans find changes.
+type scanMode struct {
+	clockTick time.Duration
+	hasWatch  bool
+}
+
+var scanModes = []scanMode{{0, false}, {10 * time.Millisecond, false}, {0, true}, {10 * time.Millisecond, true}}
+
+func (m scanMode) startShell(t *testing.T, machine *Machine) *recordedShell {
+	shell := startRecordedShell(t, machine, m.clockTick)
+	if m.hasWatch {
+		shell.runCommand("mkdir /opt/many; touch /opt/many/{1..300}")
+		shell.takeRecord()
+		shell.expectWatch()
+	}
+	return shell
+}
+
+func (s *recordedShell) expectWatch() {
+	s.recordLog.t.Helper()
+	if sandbox.HasIDRanges() && !s.slot.(*sandboxSlot).sandbox.HasFileWatch() {
+		s.recordLog.t.Error("the slot's scans have no watch")
+	}
+}
+
 // runOnRestoredSlot returns the output of command on a restore of the log.
 func (s *recordedShell) runOnRestoredSlot(command string) string {
 	restored := s.restoreSlot(s.machine, s.binding)
@@ -81,7 +108,7 @@ func (s *recordedShell) runOnRestoredSlot(command string) string {
 func (s *recordedShell) expectRestoredFiles(description string) {
 	s.recordLog.t.Helper()
 	const listing = `for root in /tmp /dev/shm /run/lock /etc/apt /usr/share/base-files; do
-		find $root -printf '%p %y %m %u %l %T@' \( -type d -printf '\n' -o -printf ' %n %s\n' \) -type f -execdir sh -c 'cksum "$@"; getfacl -sp "$@"' - {} + 2>&1 | grep -v getfacl | sort
+		find $root -printf '%p %y %m %u %l %T@' \( -type d -printf '\n' -o -printf ' %n %s\n' \) -type f -execdir sh -c 'cksum "$@"; lsattr "$@"' - {} + 2>&1 | sort
 	done`
 	actual, expected := strings.Split(s.runOnRestoredSlot(listing), "\n"), strings.Split(s.runCommand(listing), "\n")
 	for index := range max(len(actual), len(expected)) {
@@ -107,7 +134,7 @@ func drawFileOperation(random *rand.Rand) string {
 		"mkdir -p $a", "mkdir -p $a", "echo $n >$a", "echo $n >>$a", "head -c $n /dev/urandom >$a", "head -c $n /dev/urandom >$a", "rm -r $a", "mv -T $a $b", "mv -T $a $b",
 		"ln -fT $a $b", "ln -sfT x$n $a", "mkfifo $a", "truncate -s $n $a", "truncate -s 0 $a && truncate -s $n $a", "fallocate -l $n $a", "fallocate -p -o $((n / 4)) -l $n $a",
 		"head -c 5000 /dev/urandom | dd of=$a conv=notrunc oflag=seek_bytes seek=$((n * 9))", "dd if=/dev/zero of=$a conv=notrunc bs=$n count=1",
-		"chmod $((n % 8))755 $a", "chown -h daemon $a", "touch -h -d @$n $a", "cp -aT $a $b", mappedWrite + " $a", mappedWrite + " $a",
+		"chmod $((n % 8))755 $a", "chown -h daemon $a", "[[ -f $a ]] && chattr +a $a", "chattr -a $a", "touch -h -d @$n $a", "cp -aT $a $b", mappedWrite + " $a", mappedWrite + " $a",
 		"touch -r $a /tmp/time && echo x | dd of=$a conv=notrunc && touch -r /tmp/time $a",
 		"rm /usr/share/base-files/motd", "rm -r /usr/share/base-files && mkdir /usr/share/base-files", "echo $n >>/usr/share/base-files/profile",
 	}
@@ -120,9 +147,9 @@ func drawFileOperation(random *rand.Rand) string {
 func TestRecordsRestoreRandomOperations(t *testing.T) {
 	t.Parallel()
 	machine := startMachine(t, Options{})
-	for seed, clockTick := range []time.Duration{0, 10 * time.Millisecond} {
-		shell, random := startRecordedShell(t, machine, clockTick), rand.New(rand.NewPCG(uint64(seed), 45))
-		for round := range 12 {
+	for seed, mode := range scanModes {
+		shell, random := mode.startShell(t, machine), rand.New(rand.NewPCG(uint64(seed), 45))
+		for round := range 10 {
 			var history string
 			for range 12 {
 				var script string
@@ -169,15 +196,20 @@ func TestRecordsHaveOnlyWhatHasChanged(t *testing.T) {
 func TestRecordsHaveWritesThatKeepTheChangeTime(t *testing.T) {
 	t.Parallel()
 	machine := startMachine(t, Options{})
-	for name, program := range map[string]string{
-		"within a tick":     `os.pwrite(file, b"%8d" % index, 0); os.utime(file, (1, 1))`,
-		"through a mapping": `pages = pages or mmap.mmap(file, 0); pages[:8] = pages[:0] + b"%8d" % index`,
+	const withinTick = `os.pwrite(file, b"%8d" % index, 0); os.utime(file, (1, 1))`
+	const throughMapping = `pages = pages or mmap.mmap(file, 0); pages[7]; pages[:8] = b"%8d" % index`
+	for _, c := range []struct {
+		program string
+		mode    scanMode
+	}{
+		{withinTick, scanMode{100 * time.Millisecond, false}}, {withinTick, scanMode{100 * time.Millisecond, true}},
+		{throughMapping, scanMode{0, false}}, {throughMapping, scanMode{0, true}},
 	} {
-		shell := startRecordedShell(t, machine, 100*time.Millisecond)
-		shell.startPython(`file, pages = os.open("/tmp/f", os.O_RDWR | os.O_CREAT), None; os.write(file, b"x" * 8)`, program)
+		shell := c.mode.startShell(t, machine)
+		shell.startPython(`file, pages = os.open("/tmp/f", os.O_RDWR | os.O_CREAT), None; os.write(file, b"x" * 8)`, c.program)
 		for index := range 30 {
 			if shell.runPythonStep(); shell.takeRecord() == 0 {
-				t.Fatalf("%s: the write %d has no record", name, index)
+				t.Fatalf("%v: the write %d has no record", c, index)
 			}
 		}
 		expectMatch(t, shell.runOnRestoredSlot("cat /tmp/f"), "^ +29$")
@@ -217,20 +249,51 @@ func TestRecordsHaveAWriteThatWasUnderWay(t *testing.T) {
 func TestRecordsKeepFilesThatMoveDuringAScan(t *testing.T) {
 	t.Parallel()
 	machine := startMachine(t, Options{Limits: Limits{CPUPercent: 400}})
-	for _, clockTick := range []time.Duration{0, 10 * time.Millisecond} {
-		shell := startRecordedShell(t, machine, clockTick)
-		shell.runCommand(`mkdir -p /tmp/a/moved /tmp/m /tmp/z; cd /tmp/m; touch {1..300}; exec &>/dev/null
+	for _, mode := range scanModes {
+		shell := mode.startShell(t, machine)
+		shell.runCommand(`mkdir -p /tmp/a/moved /tmp/m /tmp/z; cd /tmp/m; touch {1..200}; exec &>/dev/null
 			perl -e 'chdir "/tmp/a/moved"; $SIG{USR1} = sub { $count++; open F, ">>log"; print F "$count\n"; close F; mkdir "/run/lock/$count" };
 				mkdir "/run/lock/0"; for (;;) { rename "/tmp/a/moved", "/tmp/z/moved"; rename "/tmp/z/moved", "/tmp/a/moved" }' &
 			echo $! >/tmp/pid
 			while :; do echo >/tmp/m/new; rm /tmp/m/new; echo >>/tmp/m/1; done &
 			until [ -d /run/lock/0 ]; do :; done`)
-		for count := 1; count <= 10; count++ {
+		for count := 1; count <= 6; count++ {
 			shell.runCommand(fmt.Sprintf("kill -USR1 $(</tmp/pid); until [ -d /run/lock/%d ]; do :; done", count))
 			shell.takeRecord()
 			expectMatch(t, shell.runOnRestoredSlot("tail -qn 1 /tmp/[az]/moved/log"), fmt.Sprintf("^%d\n$", count))
 		}
 		shell.slot.Close()
+	}
+}
+
+// A scan skips the start of a file that only an SFTP server extends, but must see each other write there before the file is closed.
+func TestRecordsHaveEachWriteToAnUpload(t *testing.T) {
+	t.Parallel()
+	const writeType, chunkSize = 6, 128 << 10
+	shell := startRecordedShell(t, startMachine(t, Options{}), 0)
+	uploader, random := openShell(t, shell.slot, shell.binding), rand.NewChaCha8([32]byte{})
+	handle, size := uploader.openSFTPFile("/tmp/upload"), 0
+	writeChunk := func(offset int) {
+		chunk := make([]byte, chunkSize)
+		_, _ = random.Read(chunk)
+		uploader.sendSFTP(writeType, uint32(1), handle, uint64(offset), string(chunk))
+		expectMatch(t, uploader.readExchange()[shellprotocol.KindSFTP], "Success")
+	}
+	for name, disturb := range map[string]func(){
+		"nothing":           func() {},
+		"an earlier offset": func() { writeChunk(5000) },
+		"another program":   func() { shell.runCommand("echo other | dd of=/tmp/upload conv=notrunc") },
+		"a truncation":      func() { shell.runCommand("truncate -s 100 /tmp/upload") },
+	} {
+		for index := range 24 {
+			if writeChunk(size); index == 22 {
+				disturb()
+			}
+			size += chunkSize
+			shell.takeRecord()
+		}
+		shell.expectWatch()
+		shell.expectRestoredFiles("after " + name)
 	}
 }
 

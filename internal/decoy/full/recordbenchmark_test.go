@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,9 +50,35 @@ func BenchmarkShellRecord(b *testing.B) {
 	}
 }
 
+// BenchmarkUploadRecords reports the time of all records of an SFTP upload, with one for each 2 MiB.
+func BenchmarkUploadRecords(b *testing.B) {
+	const writeType, chunkSize, window = 6, 32 << 10, 64
+	machine, chunk := startMachine(b, Options{Limits: Limits{CPUPercent: 400}}), strings.Repeat("x", chunkSize)
+	for _, size := range []int{50 << 20, 200 << 20} {
+		b.Run(fmt.Sprint(size>>20, "MiB"), func(b *testing.B) {
+			var total time.Duration
+			for b.Loop() {
+				shell := startRecordedShell(b, machine, 0)
+				for handle, offset := shell.openSFTPFile("/tmp/upload"), 0; offset < size; offset += chunkSize {
+					shell.sendSFTP(writeType, uint32(1), handle, uint64(offset), chunk)
+					if shell.readExchange(); (offset+chunkSize)%(window*chunkSize) == 0 {
+						startTime := time.Now()
+						shell.takeRecord()
+						total, shell.data = total+time.Since(startTime), shell.data[:0]
+					}
+				}
+				shell.slot.Close()
+			}
+			b.ReportMetric(total.Seconds()*1e3/float64(b.N), "record-ms")
+		})
+	}
+}
+
 func BenchmarkDatabaseRecord(b *testing.B) {
 	for _, protocolName := range []string{"postgres", "mysql"} {
-		machine := startMachine(b, newDatabaseOptions(b, protocolName))
+		options := newDatabaseOptions(b, protocolName)
+		options.Limits.CPUPercent = 400 // The start of a server has just used up the default.
+		machine := startMachine(b, options)
 		b.Run(protocolName+"/base", func(b *testing.B) {
 			var log recordLog
 			measureRecords(b, &log, func() {

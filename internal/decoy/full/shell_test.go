@@ -201,16 +201,21 @@ func (c *shellClient) sendSFTP(packetType byte, fields ...any) {
 	c.send(shell.KindSFTP, 0, string(packet))
 }
 
-// uploadFile keeps 64 requests outstanding, as OpenSSH's client does.
-func (c *shellClient) uploadFile(path, content string) {
-	const initType, openType, writeType, writeAndCreate, chunkSize, window = 1, 3, 6, 0x0a, 32 << 10, 64
-	const handleOffset = 13
+// openSFTPFile starts an SFTP channel, and opens path for writing.
+func (c *shellClient) openSFTPFile(path string) (handle string) {
+	const initType, openType, writeAndCreate, handleOffset = 1, 3, 0x0a, 13
 	c.startChannel(shell.Setup{}, shell.KindSubsystem, "sftp")
 	c.readExchange()
 	c.sendSFTP(initType, uint32(3))
 	c.readExchange()
 	c.sendSFTP(openType, uint32(0), path, uint32(writeAndCreate), uint32(0))
-	handle := c.readExchange()[shell.KindSFTP][handleOffset:]
+	return c.readExchange()[shell.KindSFTP][handleOffset:]
+}
+
+// uploadFile keeps 64 requests outstanding, as OpenSSH's client does.
+func (c *shellClient) uploadFile(path, content string) {
+	const writeType, chunkSize, window = 6, 32 << 10, 64
+	handle := c.openSFTPFile(path)
 	chunkCount := (len(content) + chunkSize - 1) / chunkSize
 	for index := range chunkCount + window {
 		if offset := index * chunkSize; index < chunkCount {

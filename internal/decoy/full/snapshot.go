@@ -52,7 +52,7 @@ func getBaseLayer(layers []*sandbox.Layer) *sandbox.Layer { return layers[len(la
 
 // finishSnapshot writes the part that no program can change.
 func finishSnapshot(layers []*sandbox.Layer, server *installedDaemon, header sandboxHeader, snapshot io.Writer) error {
-	commit, err := appendCommit(nil, header)
+	commit, err := encodeCommit(header)
 	if err == nil && len(layers) > 1 {
 		err = writeTemplateChanges(layers[0].Files, server.templateDirectory, newChangeWriter(snapshot))
 	}

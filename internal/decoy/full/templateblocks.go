@@ -140,9 +140,12 @@ func (e *changeEncoder) finishChanges() []byte {
 	return e.output
 }
 
-// appendWithSharedBlocks appends the changes of a guest.
-func appendWithSharedBlocks(output, changes []byte, tables []*sharedBlocks) ([]byte, error) {
-	encoder := changeEncoder{tables: tables, output: output}
+// replaceSharedBlocks overwrites changes, those of a guest, since the result is never longer than the part that has been read.
+func replaceSharedBlocks(changes []byte, tables []*sharedBlocks) ([]byte, error) {
+	if len(tables) == 0 {
+		return changes, nil
+	}
+	encoder := changeEncoder{tables: tables, output: changes[:0]}
 	for reader := (control.FileChangeReader{Input: bytes.NewReader(changes)}); ; {
 		change, err := reader.ReadChange()
 		if errors.Is(err, io.EOF) {

@@ -49,6 +49,8 @@ type channel struct {
 	stdin, stdout, stderr *endpoint
 	input                 *shell.InputQueue
 	isDownload            bool
+	// upload is nil unless the program is the SFTP server.
+	upload *uploadTracker
 
 	// activeReadCount counts the reads of output whose data may not have been sent.
 	activeReadCount atomic.Int32
@@ -90,6 +92,7 @@ func (c *channel) start(request protocol.Message, lastPID int) error {
 		// This fails, harmlessly, once the user has exceeded fs.pipe-user-pages-soft.
 		c.stdin.useDescriptor(func(descriptor int) { _, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETPIPE_SZ, sftpPipeSize) })
 		c.send(protocol.EndMarker(c.number))
+		c.upload = new(uploadTracker)
 	}
 	c.input = c.newInputQueue(c.stdin, func() { c.stdin.close() })
 	c.session.running.Go(func() {
@@ -204,6 +207,9 @@ func (c *channel) handleInput(input protocol.Message) {
 		if c.terminal != nil && input.Command == "w" {
 			time.Sleep(clockTick - time.Since(c.startTime))
 		}
+		if c.upload != nil {
+			c.upload.addInput(input)
+		}
 		c.input.Push(input.Data)
 		c.watchBoundary(input)
 	case input.Kind == shell.KindEOF && c.terminal == nil: // a pty has no half-close
@@ -289,6 +295,9 @@ func (c *channel) relayStream(source *endpoint, kind protocol.Kind) {
 }
 
 func (c *channel) relaySFTP() {
+	uploads := &c.session.sandbox.scans.uploads
+	uploads.Store(c.process.id, c.upload)
+	defer uploads.Delete(c.process.id)
 	var framer shell.SFTPFramer
 	c.readChunks(c.stdout, func(data []byte) {
 		var replies []protocol.Message
@@ -302,6 +311,7 @@ func (c *channel) relaySFTP() {
 				replies = append(replies, shell.NewSFTPReply(c.number, packet))
 			}
 		}
+		c.upload.addReplies(len(replies))
 		c.send(replies...)
 	})
 }

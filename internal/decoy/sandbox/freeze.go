@@ -30,6 +30,11 @@ const (
 // A stop restarts some timeouts, so a sleeping thread is not stopped, unless it runs one of serverPrograms.
 // The result depends on no stop: it is ErrWoken if any thread has run, at most attemptLimit times in a row.
 func (s *Sandbox) RunFrozen(ctx context.Context, serverPrograms []string, run func() error) error {
+	return s.runStopped(serverPrograms, func() error { return s.runChecked(ctx, run) })
+}
+
+// runStopped is RunFrozen for a function that itself returns ErrWoken if a program has disturbed it.
+func (s *Sandbox) runStopped(serverPrograms []string, run func() error) error {
 	if _, err := os.Stat("/proc/thread-self/children"); err != nil {
 		return fmt.Errorf("the kernel lacks CONFIG_PROC_CHILDREN: %w", err)
 	}
@@ -42,7 +47,7 @@ func (s *Sandbox) RunFrozen(ctx context.Context, serverPrograms []string, run fu
 		freezer := s.group.NewFreezer()
 		tracees, stopErr, err := freezeDescendants(s.process.Pid, &s.sleepers, freezer)
 		if err == nil {
-			err = s.sleepers.countResult(s.runChecked(ctx, run), stopErr)
+			err = s.sleepers.countResult(run(), stopErr)
 		}
 		if err := freezer.Thaw(); err != nil {
 			slog.Warn("a traced program may remain frozen", "error", err)

@@ -1,11 +1,12 @@
 package sandbox
 
 import (
+	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -20,17 +21,23 @@ type scanState struct {
 	// sentInodeCount is the part of ListMappedInodes that the guest has.
 	sentInodeCount int
 	// clockTick replaces that of the kernel, unless it is 0.
-	clockTick time.Duration
+	clockTick               time.Duration
+	hasTriedWatch, hasWatch bool
+	// uploads has the *uploadTracker of each SFTP server by process.id. Sessions change it at any time.
+	uploads sync.Map
 }
 
-// hasExactChangeTimes holds from Linux 6.13, where a change that follows a stat never repeats a change time.
-var hasExactChangeTimes = sync.OnceValue(func() bool {
+var getKernelVersion = sync.OnceValue(func() []int {
 	var name unix.Utsname
 	var major, minor int
 	_ = unix.Uname(&name) // An empty release counts as an old one.
 	_, _ = fmt.Sscanf(unix.ByteSliceToString(name.Release[:]), "%d.%d", &major, &minor)
-	return major > 6 || major == 6 && minor >= 13
+	return []int{major, minor}
 })
+
+func isKernelAtLeast(major, minor int) bool {
+	return slices.Compare(getKernelVersion(), []int{major, minor}) >= 0
+}
 
 // SetClockTick makes scans round change times to tick, as a kernel with a coarse clock does.
 func (s *Sandbox) SetClockTick(tick time.Duration) { s.scans.clockTick = tick }
@@ -38,11 +45,8 @@ func (s *Sandbox) SetClockTick(tick time.Duration) { s.scans.clockTick = tick }
 // callScan completes options, which is part of the request that call sends.
 func (s *Sandbox) callScan(options *control.ScanOptions, call func() (control.Reply, error)) (control.Reply, error) {
 	inodes, isComplete := s.interceptor.ListMappedInodes()
-	options.MappedInodes, options.ReadsAllFiles, options.ClockTick = nil, !isComplete, int(s.scans.clockTick)
-	for _, inode := range inodes[s.scans.sentInodeCount:] {
-		options.MappedInodes = binary.AppendUvarint(options.MappedInodes, inode)
-	}
-	if !hasExactChangeTimes() {
+	options.MappedInodes, options.ReadsAllFiles, options.ClockTick = inodes[s.scans.sentInodeCount:], !isComplete, int(s.scans.clockTick)
+	if !isKernelAtLeast(6, 13) { // From then, a change that follows a stat never repeats a change time.
 		options.ClockTick = max(options.ClockTick, 1)
 	}
 	defer s.group.BoostWeight()()
@@ -80,44 +84,42 @@ var ErrVolatileTable = errors.New("a table has an engine without a log")
 
 // TakeChanges returns the series of control.FileChange since its previous call, which also continues each Snapshot since then.
 // It freezes the programs only if they change files during each pass of a scan. The end of ctx does not end the sandbox.
-func (s *Sandbox) TakeChanges(ctx context.Context, request ScanRequest) (changes []byte, err error) {
-	isStable := false
+func (s *Sandbox) TakeChanges(ctx context.Context, request ScanRequest) ([]byte, error) {
+	var changes bytes.Buffer
 	scan := func() error {
-		sent, mappedCount := control.TakeChanges{ScanOptions: request.getOptions(), NeedsInstant: request.HasDatabase}, s.countMappedInodes()
-		call := func() (control.Reply, error) { return s.control.call(s.ctx, &sent) }
-		reply, err := s.callScan(&sent.ScanOptions, call)
-		if request.HasDatabase && reply.ScanState&control.HasVolatileTable != 0 {
-			return ErrVolatileTable
-		}
-		// A file that was mapped meanwhile may differ from the instant of the others.
-		isStable = reply.ScanState&control.IsUnstable == 0 && (!request.HasDatabase || mappedCount == s.countMappedInodes())
-		sent = control.TakeChanges{IsContinued: true}
-		for err == nil {
-			if changes, request.MaxBytes = append(changes, reply.Text...), request.MaxBytes-len(reply.Text); reply.ScanState&control.HasMoreChanges == 0 {
-				break
-			}
-			reply, err = call()
-		}
-		request.DropsBaseline = false
+		defer func() { request.DropsBaseline = false }()
+		return s.scanFiles(request, &changes)
+	}
+	err := scan()
+	for errors.Is(err, ErrWoken) && ctx.Err() == nil { // runStopped ends the series.
+		err = s.runStopped(request.ServerPrograms, scan)
+	}
+	return changes.Bytes(), err
+}
+
+// scanFiles returns ErrWoken if its changes need those of another scan.
+func (s *Sandbox) scanFiles(request ScanRequest, changes *bytes.Buffer) error {
+	request.MaxBytes -= changes.Len()
+	sent, mappedCount := control.TakeChanges{ScanOptions: request.getOptions(), NeedsInstant: request.HasDatabase, Uploads: s.takeUploads()}, s.countMappedInodes()
+	reply, err := s.callScan(&sent.ScanOptions, func() (control.Reply, error) { return s.control.call(s.ctx, &sent) })
+	// A file that was mapped meanwhile may differ from the instant of the others.
+	isUnstable := reply.ScanState&control.IsUnstable != 0 || request.HasDatabase && mappedCount != s.countMappedInodes()
+	if changes.WriteString(reply.Text); reply.PendingSize > 0 {
+		changes.Grow(min(reply.PendingSize, request.MaxBytes) + bytes.MinRead)
+		_, err = s.control.saveFiles(s.ctx, &control.WriteChanges{}, changes)
+	}
+	if reply.ScanState&control.NeedsWatch != 0 {
+		s.startFileWatch()
+	}
+	switch {
+	case err != nil:
 		return err
+	case request.HasDatabase && reply.ScanState&control.HasVolatileTable != 0:
+		return ErrVolatileTable
+	case isUnstable:
+		return ErrWoken
 	}
-	// A sleeping program that wakes during one freeze is stopped by the next.
-	for attemptCount, err := 0, scan(); err != nil || !isStable; attemptCount++ {
-		if err != nil {
-			return nil, err
-		}
-		if ctx.Err() != nil || attemptCount == attemptLimit {
-			return nil, errors.Join(errors.New("programs change files during each scan"), ctx.Err())
-		}
-		freezeErr := s.RunFrozen(s.ctx, request.ServerPrograms, func() error {
-			err = scan()
-			return nil
-		})
-		if !isStable && !errors.Is(freezeErr, ErrWoken) { // A scan checks its own result.
-			err = errors.Join(err, freezeErr)
-		}
-	}
-	return changes, nil
+	return nil
 }
 
 func (s *Sandbox) countMappedInodes() int {

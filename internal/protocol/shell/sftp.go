@@ -98,6 +98,18 @@ func parseSFTP(data []byte) (packet sftpPacket, ok bool) {
 	return packet, !packet.isMalformed
 }
 
+// ParseSFTPWriteOffset returns the offset of a write request, and 0 for any other packet. isPacket is false unless data is one whole packet.
+func ParseSFTPWriteOffset(data []byte) (offset uint64, isPacket bool) {
+	if len(data) < sftpHeaderSize || int(binary.BigEndian.Uint32(data)) != len(data)-4 {
+		return 0, false
+	}
+	packet := sftpPacket{data: data, offset: sftpHeaderSize}
+	if packet.readBytes(int(packet.readUint32())); data[4] == sftpWrite {
+		offset = uint64(packet.readUint32())<<32 | uint64(packet.readUint32())
+	}
+	return offset, true
+}
+
 func (p *sftpPacket) readBytes(size int) []byte {
 	if p.isMalformed || size > len(p.data)-p.offset {
 		p.isMalformed = true

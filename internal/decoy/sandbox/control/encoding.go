@@ -60,6 +60,11 @@ func appendFields(packet []byte, fields ...any) []byte {
 			packet = append(binary.AppendUvarint(packet, uint64(len(*field))), *field...)
 		case *[]byte:
 			packet = append(binary.AppendUvarint(packet, uint64(len(*field))), *field...)
+		case *[]uint64:
+			packet = binary.AppendUvarint(packet, uint64(len(*field)))
+			for _, number := range *field {
+				packet = binary.AppendUvarint(packet, number)
+			}
 		case *[]string:
 			packet = binary.AppendUvarint(packet, uint64(len(*field)))
 			for index := range *field {
@@ -129,6 +134,10 @@ func (d *decoder) readFields(fields ...any) {
 			*field = d.readString()
 		case *[]byte:
 			*field = d.readBytes()
+		case *[]uint64:
+			for range d.readLength() {
+				*field = append(*field, d.readNumber())
+			}
 		case *[]string:
 			for range d.readLength() {
 				*field = append(*field, d.readString())

@@ -44,6 +44,8 @@ const (
 	codeRemoveProcesses
 	codeSetDiskQuota
 	codeTakeChanges
+	codeWriteChanges
+	codeWatchFiles
 )
 
 var requestConstructors = [...]func() Request{
@@ -75,6 +77,8 @@ var requestConstructors = [...]func() Request{
 	codeRemoveProcesses:  func() Request { return new(RemoveProcesses) },
 	codeSetDiskQuota:     func() Request { return new(SetDiskQuota) },
 	codeTakeChanges:      func() Request { return new(TakeChanges) },
+	codeWriteChanges:     func() Request { return new(WriteChanges) },
+	codeWatchFiles:       func() Request { return new(WatchFiles) },
 }
 
 // Launch is the only request to a launcher. It carries the control socket of the
@@ -332,15 +336,17 @@ type Reply struct {
 	TerminalIndex int
 	SocketCount   int
 	ScanState     int
-	Account       Account
-	Text          string
+	// PendingSize is the size of the changes that need a WriteChanges.
+	PendingSize int
+	Account     Account
+	Text        string
 	// Error is not empty if the request failed.
 	Error       string
 	Descriptors []int
 }
 
 func (r *Reply) listFields() []any {
-	return []any{&r.PID, &r.TerminalIndex, &r.SocketCount, &r.ScanState, &r.Account, &r.Text, &r.Error}
+	return []any{&r.PID, &r.TerminalIndex, &r.SocketCount, &r.ScanState, &r.PendingSize, &r.Account, &r.Text, &r.Error}
 }
 
 // RestoreFileTimes moves the file times from StartTime to EndTime back, so that StartTime

@@ -7,9 +7,9 @@ const OverBudgetPrefix = "the scan exceeds its budget: "
 type ScanOptions struct {
 	// DropsBaseline makes every file new. A scan after an error needs it.
 	DropsBaseline bool
-	// MappedInodes has varints: the inode numbers that programs have mapped for writing since the previous request.
+	// MappedInodes has the inode numbers that programs have mapped for writing since the previous request.
 	// Such writes leave no trace in a file's status. If that list is incomplete, ReadsAllFiles is set.
-	MappedInodes  []byte
+	MappedInodes  []uint64
 	ReadsAllFiles bool
 	// ClockTick is 0 if each change that follows a stat has another change time. Otherwise those times are rounded to it.
 	ClockTick int
@@ -21,28 +21,39 @@ func (o *ScanOptions) listFields() []any {
 	return []any{&o.DropsBaseline, &o.MappedInodes, &o.ReadsAllFiles, &o.ClockTick, &o.MaxPendingBytes}
 }
 
-// TakeChanges is answered with a part of the series of FileChange since the previous one in Reply.Text, and with Reply.ScanState.
+// TakeChanges is answered with the series of FileChange since the previous one in Reply.Text, and with Reply.ScanState.
 type TakeChanges struct {
 	ScanOptions
-	// IsContinued asks for the next part, without a scan.
-	IsContinued bool
 	// NeedsInstant makes the result a state that all files had at once. Otherwise only the directories have one.
 	NeedsInstant bool
+	// Uploads has two numbers for each SFTP server: its Start.ProcessID, and the lowest offset of any file that it
+	// was asked to change from the start of the previous scan to that of this one.
+	Uploads []uint64
 }
 
 func (r *TakeChanges) listFields() (requestCode, []any) {
-	return codeTakeChanges, append(r.ScanOptions.listFields(), &r.IsContinued, &r.NeedsInstant)
+	return codeTakeChanges, append(r.ScanOptions.listFields(), &r.NeedsInstant, &r.Uploads)
 }
 
 // Bits of Reply.ScanState.
 const (
-	// HasMoreChanges asks for TakeChanges.IsContinued.
-	HasMoreChanges = 1 << iota
 	// IsUnstable reports that programs changed files during each pass. The changes need those of another scan.
-	IsUnstable
+	IsUnstable = 1 << iota
 	// HasVolatileTable reports the definition of a database's table whose rows may be in no file.
 	HasVolatileTable
+	// NeedsWatch asks for WatchFiles.
+	NeedsWatch
 )
+
+// WriteChanges carries a pipe, which gets the changes that were too large for the reply to TakeChanges.
+type WriteChanges struct{}
+
+func (*WriteChanges) listFields() (requestCode, []any) { return codeWriteChanges, nil }
+
+// WatchFiles carries a fanotify group that reports each change of the upper layer with its file handle.
+type WatchFiles struct{}
+
+func (*WatchFiles) listFields() (requestCode, []any) { return codeWatchFiles, nil }
 
 // Snapshot carries a pipe, which gets a series of FileChange that creates all files. It is answered with Reply.ScanState.
 // It also scans, so the next result of TakeChanges continues both this series and the previous result.

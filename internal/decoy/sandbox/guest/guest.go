@@ -105,6 +105,10 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 		err = g.save(descriptors[0])
 	case *control.Snapshot:
 		return g.writeSnapshot(request, descriptors[0])
+	case *control.WatchFiles:
+		g.scans.watch, err = newFileWatch(descriptors[0])
+	case *control.WriteChanges:
+		err = g.scans.baseline.pending.writeChanges(descriptors[0])
 	case *control.TakeChanges:
 		return g.takeChanges(request)
 	case *control.SetDiskQuota:

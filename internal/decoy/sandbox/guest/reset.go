@@ -74,6 +74,8 @@ func (g *guest) reset() error {
 	}
 	g.recovery.closeListener()
 	clear(g.deltas.checkers)
+	g.scans.watch.close()
+	g.scans.dropBaseline()
 	g.scans = scanState{}
 	if err := g.killPrograms(); err != nil {
 		return err

@@ -2,12 +2,10 @@ package guest
 
 import (
 	"bufio"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/maphash"
 	"os"
-	"runtime/debug"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,8 +20,6 @@ const (
 	passLimit = 4
 	// maxReadBytes bounds what a scan for a record hashes. That takes about 150 ms.
 	maxReadBytes = 512 << 20
-	// changePartSize fits into a reply.
-	changePartSize = 128 << 10
 )
 
 // scanState is the guest's part in records and snapshots.
@@ -31,12 +27,14 @@ type scanState struct {
 	// baseline is nil before the first scan.
 	baseline     *scanner
 	mappedInodes map[uint64]bool
+	// watch is optional.
+	watch *fileWatch
 }
 
 // node is a file as the reader of the changes has it.
 type node struct {
-	id       uint64
-	fileType uint32
+	id, inode uint64
+	fileType  uint32
 	// isRecent is set if the file can change again without another changeTime.
 	changeTime int64
 	isRecent   bool
@@ -45,6 +43,12 @@ type node struct {
 	// scanNumber is that of the latest scan that has completed the node, and snapshotNumber that of the latest whose snapshot has it.
 	scanNumber, snapshotNumber uint64
 	isReachable                bool
+	// needsVisit is the result of mayHaveChanged in checkedPass.
+	needsVisit  bool
+	checkedPass uint64
+	// size is that of a regular file. uploaderPID is not 0 while its scans rely on the offsets of that SFTP server.
+	size        int64
+	uploaderPID int
 	// blocks lists those of a regular file that are not all zeros, in order.
 	blocks []blockHash
 	// names is the listing of a directory at changeTime. children lacks those that are not stored.
@@ -56,19 +60,16 @@ type inodeKey struct{ device, inode uint64 }
 
 // scanner compares the writable file systems with their state at its previous scan, while programs run.
 type scanner struct {
-	nodes  map[inodeKey]*node
-	roots  []*node
-	nextID uint64
-	seed   maphash.Seed
-	// pending has the parts of the changes that no reply has had. It is void once pendingErr is set.
-	pending     [][]byte
-	pendingSize int
-	pendingErr  error
+	nodes   map[inodeKey]*node
+	roots   []*node
+	nextID  uint64
+	seed    maphash.Seed
+	pending pendingChanges
 	// volatileTables has the nodes for which isVolatileTable holds.
 	volatileTables map[*node]bool
 	// hasRemovals is set if a node may be unreachable.
-	hasRemovals bool
-	scanNumber  uint64
+	hasRemovals            bool
+	scanNumber, passNumber uint64
 	scanPass
 }
 
@@ -76,7 +77,10 @@ type scanner struct {
 type scanPass struct {
 	control.ScanOptions
 	mappedInodes map[uint64]bool
-	needsInstant bool
+	watch        *fileWatch
+	// uploadOffsets has those of control.TakeChanges.Uploads, by PID.
+	uploadOffsets map[int]int64
+	needsInstant  bool
 	// snapshot is nil unless the scan writes one. keepsChanges is false if no earlier record or snapshot needs pending.
 	snapshot     *bufio.Writer
 	snapshotErr  error
@@ -99,19 +103,26 @@ type scanRoot struct {
 	name   string
 }
 
+func (s *scanState) dropBaseline() {
+	if s.baseline != nil {
+		s.baseline.pending.dropChanges(nil)
+	}
+	s.baseline = nil
+}
+
 func (g *guest) beginScan(options control.ScanOptions) *scanner {
 	state := &g.scans
 	if state.mappedInodes == nil {
 		state.mappedInodes = map[uint64]bool{}
 	}
-	for list := options.MappedInodes; len(list) > 0; {
-		inode, size := binary.Uvarint(list)
-		state.mappedInodes[inode], list = true, list[size:]
+	for _, inode := range options.MappedInodes {
+		state.mappedInodes[inode] = true
 	}
 	if state.baseline == nil || options.DropsBaseline {
+		state.dropBaseline()
 		state.baseline = &scanner{nodes: map[inodeKey]*node{}, volatileTables: map[*node]bool{}, nextID: control.RunNode + 1, seed: maphash.MakeSeed()}
 	}
-	state.baseline.scanPass = scanPass{ScanOptions: options, mappedInodes: state.mappedInodes, keepsChanges: true}
+	state.baseline.scanPass = scanPass{ScanOptions: options, mappedInodes: state.mappedInodes, watch: state.watch, keepsChanges: true}
 	return state.baseline
 }
 
@@ -121,26 +132,21 @@ func (g *guest) listScanRoots() []scanRoot {
 
 // takeChanges answers control.TakeChanges.
 func (g *guest) takeChanges(request *control.TakeChanges) (reply control.Reply, err error) {
-	s := g.scans.baseline
-	if !request.IsContinued {
-		s = g.beginScan(request.ScanOptions)
-		s.needsInstant = request.NeedsInstant
-		if reply.ScanState, err = s.scanTrees(g.listScanRoots()); err != nil {
-			g.scans.baseline = nil
-			return reply, err
-		}
+	s := g.beginScan(request.ScanOptions)
+	s.needsInstant, s.uploadOffsets = request.NeedsInstant, g.findUploadOffsets(request.Uploads)
+	if reply.ScanState, err = s.scanTrees(g.listScanRoots()); err != nil {
+		g.scans.dropBaseline()
+		return reply, err
 	}
-	if len(s.pending) > 0 {
-		reply.Text, s.pending[0], s.pending = string(s.pending[0]), nil, s.pending[1:]
+	if s.needsWatch() {
+		reply.ScanState |= control.NeedsWatch
 	}
-	if len(s.pending) > 0 {
-		reply.ScanState |= control.HasMoreChanges
-		return reply, nil
+	if s.pending.isMapped {
+		reply.PendingSize = len(s.pending.data)
+	} else {
+		reply.Text = string(s.pending.data)
+		s.pending.dropChanges(nil)
 	}
-	if s.pendingSize > 16*changePartSize {
-		debug.FreeOSMemory() // It counts toward the limit of the visit's programs.
-	}
-	s.pending, s.pendingSize = nil, 0
 	return reply, nil
 }
 
@@ -167,6 +173,9 @@ func (s *scanner) scanTrees(roots []scanRoot) (scanState int, err error) {
 	s.scanNumber++
 	for passCount := 0; passCount < passLimit; {
 		s.needsPass, s.needsTick, s.roots, s.tickTime = false, false, s.roots[:0], s.readTickTime()
+		if s.passNumber++; s.watch != nil {
+			s.watch.readEvents()
+		}
 		for _, root := range roots {
 			if err := s.scanRoot(root); err != nil {
 				return 0, err
@@ -180,7 +189,9 @@ func (s *scanner) scanTrees(roots []scanRoot) (scanState int, err error) {
 		case s.needsTick:
 			time.Sleep(time.Millisecond)
 		default:
-			s.forgetUnreachableNodes()
+			if s.forgetUnreachableNodes(); s.watch != nil {
+				s.watch.writers, s.watch.isIncomplete = nil, false
+			}
 			if len(s.volatileTables) > 0 {
 				scanState = control.HasVolatileTable
 			}
@@ -196,15 +207,9 @@ func (s *scanner) getScanError() error {
 		return s.snapshotErr
 	}
 	if s.readBytes > maxReadBytes {
-		s.dropPending(fmt.Errorf("%sthe changed files have more than %d bytes", control.OverBudgetPrefix, maxReadBytes))
+		s.pending.dropChanges(fmt.Errorf("%sthe changed files have more than %d bytes", control.OverBudgetPrefix, maxReadBytes))
 	}
-	return s.pendingErr
-}
-
-func (s *scanner) dropPending(cause error) {
-	if s.pendingErr == nil {
-		s.pending, s.pendingErr = nil, cause
-	}
+	return s.pending.err
 }
 
 // isNewInSnapshot reports whether a snapshot needs all of owner, instead of its differences.
@@ -225,21 +230,8 @@ func (s *scanner) emitChange(change control.FileChange, isDifferent bool, owner 
 		return
 	}
 	s.needsPass = s.needsPass || s.needsInstant && s.tree == control.UpperNode
-	if !s.keepsChanges || s.pendingErr != nil {
-		return
-	}
-	for rest := s.encoded; len(rest) > 0; {
-		if len(s.pending) == 0 {
-			s.pending = append(s.pending, nil)
-		} else if len(s.pending[len(s.pending)-1]) == changePartSize {
-			s.pending = append(s.pending, make([]byte, 0, changePartSize))
-		}
-		last := &s.pending[len(s.pending)-1]
-		size := min(len(rest), changePartSize-len(*last))
-		*last, rest = append(*last, rest[:size]...), rest[size:]
-	}
-	if s.pendingSize += len(s.encoded); s.pendingSize > s.MaxPendingBytes {
-		s.dropPending(fmt.Errorf("%sthe changes have more than %d bytes", control.OverBudgetPrefix, s.MaxPendingBytes))
+	if s.keepsChanges {
+		s.pending.addChange(s.encoded, s.MaxPendingBytes)
 	}
 }
 

@@ -1,10 +1,12 @@
 package guest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/maphash"
 	"math"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -41,18 +43,20 @@ func (s *scanner) scanFile(parent *openDirectory, name string, status *unix.Stat
 	if delete(s.volatileTables, known); isVolatileTable(descriptor, parent.name, name) {
 		s.volatileTables[known] = true
 	}
-	if err := s.compareBlocks(descriptor, status.Size, known); err != nil {
+	prefixSize, uploaderPID := s.findUnchangedPrefix(known)
+	known.size, known.uploaderPID = status.Size, uploaderPID
+	if err := s.compareBlocks(descriptor, min(prefixSize, status.Size-status.Size%blockSize), known); err != nil {
 		err = fmt.Errorf("read %.200q: %w", name, err)
-		s.dropPending(err) // It has a part of the file.
+		s.pending.dropChanges(err) // It has a part of the file.
 		return err
 	}
 	return nil
 }
 
-// compareBlocks treats a block of zeros as a hole.
-func (s *scanner) compareBlocks(descriptor int, size int64, known *node) error {
-	previous := known.blocks
-	blocks := make([]blockHash, 0, len(previous))
+// compareBlocks treats a block of zeros as a hole. It skips prefixSize bytes, a multiple of blockSize.
+func (s *scanner) compareBlocks(descriptor int, prefixSize int64, known *node) error {
+	keptCount, _ := slices.BinarySearchFunc(known.blocks, prefixSize, func(block blockHash, offset int64) int { return cmp.Compare(block.offset, offset) })
+	size, blocks, previous := known.size, known.blocks[:keptCount], slices.Clone(known.blocks[keptCount:])
 	clearBlocksBefore := func(offset int64) {
 		for len(previous) > 0 && previous[0].offset < offset {
 			start, end := previous[0].offset, previous[0].offset
@@ -64,7 +68,7 @@ func (s *scanner) compareBlocks(descriptor int, size int64, known *node) error {
 			}
 		}
 	}
-	for offset := int64(0); offset < size; {
+	for offset := prefixSize; offset < size; {
 		start, err := unix.Seek(descriptor, offset, unix.SEEK_DATA)
 		if errors.Is(err, unix.ENXIO) || err == nil && start >= size {
 			break
@@ -79,7 +83,7 @@ func (s *scanner) compareBlocks(descriptor int, size int64, known *node) error {
 		}
 		clear(data[readSize:]) // A program has truncated the file.
 		if s.readBytes += int64(len(data)); s.snapshot == nil && s.getScanError() != nil {
-			return s.pendingErr
+			return s.pending.err
 		}
 		for ; len(data) > 0; data, offset = data[min(blockSize, len(data)):], offset+int64(min(blockSize, len(data))) {
 			block := data[:min(blockSize, len(data))]

@@ -64,7 +64,7 @@ func (s *scanner) scanEntry(parent *openDirectory, name string) (*node, error) {
 	}
 	known, fileType := s.nodes[getInodeKey(&status)], status.Mode&unix.S_IFMT
 	if known == nil || known.fileType != fileType {
-		known = &node{id: s.tree, fileType: fileType}
+		known = &node{id: s.tree, inode: status.Ino, fileType: fileType}
 		if parent.depth > 0 {
 			known.id, s.nextID = s.nextID, s.nextID+1
 		}
@@ -80,7 +80,7 @@ func (s *scanner) scanEntry(parent *openDirectory, name string) (*node, error) {
 	switch {
 	case fileType == unix.S_IFDIR:
 		err = s.scanDirectory(parent, name, &status, known, isChanged)
-	case fileType == unix.S_IFREG && (isChanged || s.ReadsAllFiles || s.mappedInodes[status.Ino]):
+	case fileType == unix.S_IFREG && (isChanged || s.ReadsAllFiles || s.mappedInodes[status.Ino] || known.uploaderPID != 0):
 		err = s.scanFile(parent, name, &status, known)
 	case isChanged:
 		err = s.scanSpecialFile(parent, name, &status, known)
@@ -128,7 +128,7 @@ func (s *scanner) openEntry(parent int, name string, key inodeKey) (int, error) 
 }
 
 func (s *scanner) scanDirectory(parent *openDirectory, name string, status *unix.Stat_t, known *node, isChanged bool) (err error) {
-	if !isChanged && len(known.names) == 0 {
+	if !isChanged && (len(known.names) == 0 || s.canSkipFiles() && !s.mayHaveChanged(known)) {
 		return nil
 	}
 	directory := openDirectory{key: getInodeKey(status), name: name, depth: parent.depth + 1}
@@ -188,10 +188,12 @@ func (s *scanner) readDirectory(descriptor int, status *unix.Stat_t, known *node
 
 func (s *scanner) scanChildren(directory *openDirectory, known *node, isChanged bool) error {
 	// A later pass only has to confirm the directories.
-	skipsFiles := !isChanged && known.scanNumber == s.scanNumber && (!s.needsInstant || s.tree != control.UpperNode)
+	isConfirming := known.scanNumber == s.scanNumber && (!s.needsInstant || s.tree != control.UpperNode)
 	for _, name := range known.names {
-		if child := known.children[name]; skipsFiles && child != nil && child.fileType != unix.S_IFDIR {
-			continue
+		if child := known.children[name]; !isChanged && child != nil {
+			if s.canSkipFiles() && !s.mayHaveChanged(child) || s.watch == nil && isConfirming && child.fileType != unix.S_IFDIR {
+				continue
+			}
 		}
 		switch child, err := s.scanEntry(directory, name); {
 		case err == nil:
@@ -199,7 +201,9 @@ func (s *scanner) scanChildren(directory *openDirectory, known *node, isChanged 
 		case errors.Is(err, unix.EWOULDBLOCK): // The walk continues, so that the kernel ends all leases within one lease-break-time.
 			s.leaseErr = fmt.Errorf("a program holds a lease on %.200q", name)
 		case errors.Is(err, errMoved) && directory.descriptor >= 0:
-			s.needsPass = true
+			if s.needsPass = true; s.watch != nil { // The file that has moved may be far below this directory.
+				s.watch.writers[known.inode] = severalWriters
+			}
 			s.setChild(known, name, nil)
 		default:
 			return err
