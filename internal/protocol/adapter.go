@@ -186,6 +186,8 @@ type Binding struct {
 	Seed uint64 `json:"seed"`
 	// IsReplacement is set if the session already had a full machine as its primary.
 	IsReplacement bool `json:"replacement,omitempty"`
+	// NeedsEarlierWrites is set if another connection of the visit has written on this third-party decoy.
+	NeedsEarlierWrites bool `json:"needs_earlier_writes,omitempty"`
 	// GrantsCredits is set if the reader of the connection answers NewCredit. Otherwise a decoy requests none.
 	GrantsCredits bool `json:"grants_credits,omitempty"`
 	// HidesFrontend is set if a decoy may be entered through its own server of Protocol. All then show such a connection.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -228,4 +230,31 @@ func TestHarmlessInputsDoNotPreventAVisitsHandoff(t *testing.T) {
 	expectEqual(t, v.runRedis(countList), ":2")
 	t.Log("equal connections that only read are replayed once")
 	expectEqual(t, v.runRedis(fmt.Sprintf(`EVAL "return tonumber(redis.call('info'):match('connections_received:([0-9]+)')) < %d" 0`, pingCount/2)), ":1")
+}
+
+func TestVisitIsRefusedAfterItsServerHasRestarted(t *testing.T) {
+	t.Parallel()
+	v := startRedisVisit(t, "^GET")
+	reader := v.withSource(1)
+	expectEqual(t, v.runRedis("SET key value"), "+OK")
+	expectEqual(t, reader.runRedis("GET other"), "$-1")
+	v.waitForCloses()
+	expectEqual(t, v.runRedis("GET key"), "$5")
+	countWarnings := func() (count int) {
+		paths, _ := filepath.Glob(filepath.Join(v.Directory, "logs", "agent-*.log")) // The pattern is valid.
+		for _, path := range paths {
+			content, err := os.ReadFile(path)
+			testenv.RequireNoError(t, err)
+			count += strings.Count(string(content), "has closed its port")
+		}
+		return count
+	}
+	earlierCount := countWarnings()
+	testenv.RequireNoError(t, v.Kill("redis-cheap"))
+	testenv.WaitUntil(t, "the agent has noticed the closed port", func() bool { return countWarnings() > earlierCount })
+	testenv.RequireNoError(t, v.Restart("redis-cheap"))
+	testenv.WaitUntil(t, "a visit without writes is served again", func() bool { return reader.runRedis("GET other") == "$-1" })
+	expectEqual(t, v.runRedis("GET key"), "")
+	expectEqual(t, reader.runRedis("SET other value"), "+OK")
+	expectEqual(t, reader.runRedis("GET other"), "$5")
 }

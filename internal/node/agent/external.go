@@ -48,6 +48,8 @@ type externalBackend struct {
 	bootDeadline atomic.Pointer[time.Time]
 	// dialFailures tells monitorHost that a port is closed.
 	dialFailures chan struct{}
+	// restarts has the services of a cheap host that have a port, by protocol.
+	restarts map[string]*restartTracker
 }
 
 func newExternalBackend(table *leaseTable, host *hostState, options Options) (*externalBackend, error) {
@@ -58,6 +60,7 @@ func newExternalBackend(table *leaseTable, host *hostState, options Options) (*e
 		adapters:       options.Adapters,
 		privateKeys:    map[string][]byte{},
 		silenceTimeout: cheapSilenceTimeout,
+		restarts:       map[string]*restartTracker{},
 		dialFailures:   make(chan struct{}, 1),
 	}
 	if host.IsVM() {
@@ -66,6 +69,9 @@ func newExternalBackend(table *leaseTable, host *hostState, options Options) (*e
 	for name, service := range host.External.Services {
 		if b.adapters[name] == nil {
 			return nil, fmt.Errorf("protocol %q has no adapter", name)
+		}
+		if service.Port != 0 && !host.IsVM() {
+			b.restarts[name] = &restartTracker{}
 		}
 		if service.PrivateKeyFile != "" {
 			key, err := os.ReadFile(service.PrivateKeyFile)
@@ -90,6 +96,9 @@ func (h *hostState) isBooting() bool {
 }
 
 func (b *externalBackend) monitorHost(ctx context.Context) {
+	for name, tracker := range b.restarts {
+		go b.watchRestarts(ctx, b.host.External.Services[name].Port, tracker)
+	}
 	for _, service := range b.host.External.Services {
 		if service.Port == 0 {
 			b.bootDeadline.Store(new(time.Now().Add(b.host.GetVM().StartTimeout)))
@@ -166,6 +175,11 @@ func (b *externalBackend) openSession(held *lease, request link.OpenRequest) (pr
 	}
 	if err != nil {
 		return nil, err
+	}
+	if tracker := b.restarts[request.Binding.Protocol]; tracker != nil {
+		if err := tracker.admitSession(request.Binding); err != nil {
+			return nil, errors.Join(err, session.Close())
+		}
 	}
 	return b.addState(session, request), nil
 }

@@ -260,7 +260,7 @@ func (r *relay) constrainLegLocked(l *leg) {
 			l.excerptVersion = r.machine.GetLogVersion()
 		}
 	case status.Pin.HasOtherWriter(r.binding.SessionID), status.Pin.Decoy != "" && status.IsSplit && request.Binding.Leg == 0:
-		request.Decoy = status.Pin.Decoy
+		request.Decoy, request.Binding.NeedsEarlierWrites = status.Pin.Decoy, status.Pin.HasOtherWriter(r.binding.SessionID)
 	case status.Version > 0 && status.Pin.Writer == "":
 		request.Exclude = r.appendExternalDecoys(request.Exclude)
 	}
