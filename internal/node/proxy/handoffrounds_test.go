@@ -68,6 +68,23 @@ func TestHandoffWaitsForOneRoundOfItsVisitsOwners(t *testing.T) {
 	a.endSession()
 }
 
+func TestOutputThatPrecedesTheBaseCannotBlockIt(t *testing.T) {
+	const floodSize = 8 << 20
+	var permittedCount atomic.Int64
+	permittedCount.Store(1000)
+	p := startTestProxy(t)
+	p.startVisitOwner(&permittedCount)
+	p.host.earlySize.Store(floodSize)
+	a := p.startSession()
+	a.runCommand("id", "1")
+	a.sendCommand("trigger flood")
+	testenv.WaitUntil(t, "the reply is delivered", func() bool { return len(a.outputs) == floodSize/floodPieceSize })
+	if status := p.getOnlyRelay().visit.member.GetStatus(); !status.HasArchive() {
+		t.Errorf("the visit has the status %+v after the reply, expected a base", status)
+	}
+	a.endSession()
+}
+
 // The handoff has no trigger and no reply, so only its commit can hold back the write.
 func TestOutputWaitsForTheCommitOfAHandoff(t *testing.T) {
 	p := startTestProxy(t)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -51,6 +52,8 @@ type testProxy struct {
 // testHost answers each command with the number of commands that its leg has run.
 type testHost struct {
 	openCount, crashCount atomic.Int64
+	// earlySize is the size of the reply to "trigger flood".
+	earlySize atomic.Int64
 	// turn delays all replies while it is locked.
 	turn sync.RWMutex
 }
@@ -71,7 +74,28 @@ func (h *testHost) Open(_ context.Context, request link.OpenRequest) (protocol.C
 		return opened, nil
 	}
 	source := changefeed.Source{Slot: opened, Encode: func(record []byte, _ bool) ([]byte, error) { return record, nil }}
-	return new(changefeed.Feed).OpenSession(opened, source, 0), nil
+	return &lateRecorder{Session: new(changefeed.Feed).OpenSession(opened, source, 0), host: h}, nil
+}
+
+// lateRecorder applies the request for changes only once it has returned testHost.earlySize bytes.
+type lateRecorder struct {
+	*changefeed.Session
+	host     *testHost
+	readSize int64
+}
+
+func (c *lateRecorder) RecordChanges() {
+	if c.host.earlySize.Load() == 0 {
+		c.Session.RecordChanges()
+	}
+}
+
+func (c *lateRecorder) Read() (protocol.Message, error) {
+	output, err := c.Session.Read()
+	if c.readSize += int64(len(output.Data)); c.host.earlySize.Load() > 0 && c.readSize >= c.host.earlySize.Load() {
+		c.Session.RecordChanges()
+	}
+	return output, err
 }
 
 // TakeRecord reports a slot in which no command writes.
@@ -83,6 +107,8 @@ func (d *testDecoy) TakeRecord(_ context.Context, record io.Writer) (decoy.Recor
 	_, err := io.WriteString(record, d.name)
 	return decoy.RecordBase, err
 }
+
+const floodPieceSize = 64 << 10
 
 type testDecoy struct {
 	protocol.Conn
@@ -101,6 +127,9 @@ func (d *testDecoy) Respond(input protocol.Message) ([]protocol.Message, bool) {
 	switch {
 	case input.Command == "trigger" && strings.HasPrefix(d.name, "full"):
 		reply += " full"
+	case input.Command == "trigger flood":
+		piece := protocol.Message{Kind: shell.KindData, Flags: protocol.Stream, Data: make([]byte, floodPieceSize)}
+		return append(slices.Repeat([]protocol.Message{piece}, int(d.host.earlySize.Load())/floodPieceSize), protocol.EndMarker(0)), false
 	case input.Command == "risky" && d.name == "cheap-0":
 		reply += " cowrie"
 	case input.Command == "crash" && d.host.crashCount.CompareAndSwap(0, 1):

@@ -206,6 +206,9 @@ func (r *relay) handleOutputLocked(now time.Duration, l *leg, output protocol.Me
 		l.countChangeLocked(output)
 		return
 	}
+	if l.changes.awaitsFirstChange() {
+		l.changes.earlySize += output.Size()
+	}
 	if r.server.splicer != nil && len(output.Data) > 0 {
 		l.lastOutput = output
 	}
@@ -213,5 +216,5 @@ func (r *relay) handleOutputLocked(now time.Duration, l *leg, output protocol.Me
 }
 
 func (r *relay) isOutputQueueFullLocked(l *leg) bool {
-	return r.closeReason == "" && r.machine.IsOutputQueueFull(l.id)
+	return r.closeReason == "" && r.machine.IsOutputQueueFull(l.id) && !l.changes.awaitsFirstChange()
 }

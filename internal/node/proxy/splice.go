@@ -50,7 +50,7 @@ type spliceState struct {
 // findSpliceLegLocked returns the primary's leg if the session can be spliced now.
 func (r *relay) findSpliceLegLocked() *leg {
 	id, verifier, found := r.machine.FindIdlePrimary()
-	if !found || r.closeReason != "" || verifier.(*verify.Verifier).HasTranslation() {
+	if !found || r.closeReason != "" || verifier.(*verify.Verifier).HasTranslation() || r.legs[id].changes.awaitsFirstChange() {
 		return nil
 	}
 	if adapter, ok := r.adapter.(resumableAdapter); !ok || !adapter.CanResumeAfter(r.legs[id].lastOutput) {

@@ -22,6 +22,16 @@ type legChanges struct {
 	// counted is the last position or record among the leg's outputCount.
 	counted                   changePosition
 	isRequested, isCommitting bool
+	// earlySize is that of the outputs between the request and the first counted change.
+	earlySize int
+}
+
+// earlySizeLimit is far above what a link can have in transit when its host gets the request.
+const earlySizeLimit = 16 << 20
+
+// awaitsFirstChange reports whether the leg's outputs can be admitted only after a message that is still to be read.
+func (c *legChanges) awaitsFirstChange() bool {
+	return c.isRequested && !c.counted.isKnown && c.earlySize < earlySizeLimit
 }
 
 // changePosition is part of a checkpoint.
@@ -126,8 +136,8 @@ func (r *relay) startCommitLocked(l *leg) {
 	})
 }
 
-// scheduleFailoverCheckLocked spares logins the wait for a failover that cannot happen. The check reads the
-// whole transcript, so its delay grows with its cost.
+// scheduleFailoverCheckLocked spares logins the wait for a failover that cannot happen. Its delay
+// keeps the change of the visit off the path of a handoff, and grows with the cost of the check.
 func (r *relay) scheduleFailoverCheckLocked(status visit.Status) {
 	const minDelay, costFactor = time.Second, 100
 	v := &r.visit

@@ -135,3 +135,40 @@ func TestReplacedSlotAnswersNoReader(t *testing.T) {
 		}
 	})
 }
+
+// A write that no record holds has one copy until the next archive, which is the known issue journal-1.
+// The visit is refused, and never gets its older copy.
+func TestKnownIssueOfAnOversizedWriteThatEndsWithItsHost(t *testing.T) {
+	runModel(t, 0, func(v *visitModel) {
+		session := v.openBusySession("busy")
+		v.update(func() { session.slot.hasFailed = true })
+		testenv.RequireNoError(t, v.deliverCommand(v.ctx, session))
+		v.destroySlots(session.name.Decoy)
+		session.member.Leave()
+		if err := v.runConnection(); !errors.Is(err, visit.ErrSlotGone) {
+			t.Errorf("the next login has the error %v, expected the known refusal", err)
+		}
+	})
+}
+
+func TestSessionCommitsTheRecordsOfOneWhoseProxyIsLost(t *testing.T) {
+	for name, test := range map[string]struct{ paddingSize, expectedFallbackCount int }{"kept": {0, 0}, "evicted": {3 << 20, 1}} {
+		runModel(t, 0, func(v *visitModel) {
+			lost, remaining := v.openBusySession("lost"), v.openBusySession("remaining")
+			v.runBusySession(remaining, busyInterval)
+			v.update(func() { v.paddingSize = test.paddingSize })
+			for range 10 {
+				v.update(func() { v.writeLocked(lost.slot) })
+				v.readChanges(lost)
+			}
+			lost.member.Leave()
+			if v.runBusySession(remaining, busyInterval); v.fallbackCount != test.expectedFallbackCount {
+				t.Errorf("%s: the visit has fallen back %d times, expected %d", name, v.fallbackCount, test.expectedFallbackCount)
+			}
+			v.runBusySession(remaining, time.Duration(test.expectedFallbackCount)*copyBound)
+			v.destroySlots(remaining.name.Decoy)
+			remaining.member.Leave()
+			testenv.RequireNoError(t, v.runConnection())
+		})
+	}
+}

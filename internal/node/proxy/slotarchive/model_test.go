@@ -229,6 +229,20 @@ func (v *visitModel) deliverCommand(ctx context.Context, session *modelSession) 
 	if err != nil {
 		return err
 	}
+	v.readChanges(session)
+	var isCrashed bool
+	if v.update(func() { isCrashed = v.hasFaults && v.random.IntN(12) == 0 }); isCrashed {
+		return net.ErrClosed
+	}
+	v.delayStep()
+	if err = session.appender.Commit(ctx, session.name); err == nil {
+		v.observeOutput(output)
+	}
+	return err
+}
+
+// readChanges gives the appender of session the changes that precede one output.
+func (v *visitModel) readChanges(session *modelSession) {
 	session.outputs <- struct{}{}
 	for {
 		message, err := session.conn.Read()
@@ -240,15 +254,6 @@ func (v *visitModel) deliverCommand(ctx context.Context, session *modelSession) 
 		testenv.RequireNoError(v.t, err)
 		session.appender.AddChange(change)
 	}
-	var isCrashed bool
-	if v.update(func() { isCrashed = v.hasFaults && v.random.IntN(12) == 0 }); isCrashed {
-		return net.ErrClosed
-	}
-	v.delayStep()
-	if err = session.appender.Commit(ctx, session.name); err == nil {
-		v.observeOutput(output)
-	}
-	return err
 }
 
 // pauseSometimes allows a snapshot beside a session during faults.
