@@ -18,6 +18,8 @@ const (
 	handshakeDivisor, minHandshakeTimeout = 6, 5 * time.Second
 	// standbyLossTicks exceeds the time for which a proxy still reports HasStandbys after it has lost one.
 	standbyLossTicks = int(3 * time.Second / ProbeInterval)
+	// standbySilenceTicks lets the proxies that were silent together all answer again.
+	standbySilenceTicks = int(time.Second / ProbeInterval)
 	// monitorCount is the number of switches that probe a proxy in every tick.
 	monitorCount = 3
 )
@@ -68,8 +70,9 @@ type proxyState struct {
 	isProbeDue bool
 	// isLost is set until the next tick after the end of an incarnation.
 	isLost bool
-	// lossTickCount is positive for standbyLossTicks after isLost.
-	lossTickCount int
+	// These are positive for standbyLossTicks after isLost, and for standbySilenceTicks after the health was Silent.
+	lossTickCount, silentTickCount int
+	isOtherSilent                  bool
 	// hasExited is set with isLost if the process is certain to have ended.
 	hasExited bool
 	// silence counts while awaitsReply is set. kernelSilence is its last part, in
@@ -101,7 +104,7 @@ func (d *Detector) Tick(proxies []Proxy, switchIndex, switchCount int, steering 
 	previous := d.proxies
 	d.proxies = make(map[string]*proxyState, len(proxies))
 	d.tickCount++
-	doubtStandbys(proxies, previous)
+	reviewStandbys(proxies, previous)
 	for index, proxy := range proxies {
 		state := previous[proxy.Name]
 		if state == nil {
@@ -121,6 +124,9 @@ func (d *Detector) Tick(proxies []Proxy, switchIndex, switchCount int, steering 
 		}
 		if state.awaitsReply && state.silence >= hintTimeout {
 			actions.Suspects = append(actions.Suspects, proxy)
+		}
+		if state.silentTickCount = max(state.silentTickCount-1, 0); state.health == Silent {
+			state.silentTickCount = standbySilenceTicks
 		}
 		if state.lossTickCount = max(state.lossTickCount-1, 0); state.isLost {
 			state.lossTickCount = standbyLossTicks
@@ -142,24 +148,26 @@ func (d *Detector) Tick(proxies []Proxy, switchIndex, switchCount int, steering 
 	return actions
 }
 
-// doubtStandbys clears Status.HasStandbys in each cell in which several proxies are failing, since
-// one may be the standby of another. Their next replies set it again.
-func doubtStandbys(proxies []Proxy, states map[string]*proxyState) {
-	failing := map[string][]*proxyState{}
+// reviewStandbys takes each proxy for a standby of the others in its cell. Its silence
+// suspends their Status.HasStandbys, and its loss clears that until their next replies.
+func reviewStandbys(proxies []Proxy, states map[string]*proxyState) {
+	silentCounts, lossCounts := map[string]int{}, map[string]int{}
 	for _, proxy := range proxies {
-		if state := states[proxy.Name]; state != nil && (state.health == Silent || state.lossTickCount > 0) {
-			failing[proxy.Cell] = append(failing[proxy.Cell], state)
+		if state := states[proxy.Name]; state != nil {
+			silentCounts[proxy.Cell] += min(state.silentTickCount, 1)
+			lossCounts[proxy.Cell] += min(state.lossTickCount, 1)
 		}
 	}
-	for _, cell := range failing {
-		for _, state := range cell {
-			state.status.HasStandbys = state.status.HasStandbys && len(cell) == 1
+	for _, proxy := range proxies {
+		if state := states[proxy.Name]; state != nil {
+			state.isOtherSilent = silentCounts[proxy.Cell] > min(state.silentTickCount, 1)
+			state.status.HasStandbys = state.status.HasStandbys && lossCounts[proxy.Cell] == min(state.lossTickCount, 1)
 		}
 	}
 }
 
 func (s *proxyState) addSilence(hasContact bool, steering config.Steering) {
-	if s.status.HasStandbys {
+	if s.status.HasStandbys && !s.isOtherSilent {
 		steering.EvictionTimeout = min(steering.EvictionTimeout, max(steering.EvictionTimeout/handshakeDivisor, minHandshakeTimeout))
 	}
 	s.silence += ProbeInterval

@@ -172,5 +172,8 @@ func TestPausedProxyIsEvictedEarlyOnlyIfItsSessionsCanMove(t *testing.T) {
 		c.requireHealth(t, Silent)
 		c.runFor(2 * time.Second)
 		c.requireHealth(t, expected)
+		c.isSecondPaused = false
+		c.runFor(2 * time.Second)
+		c.requireHealth(t, Dead)
 	}
 }
