@@ -57,7 +57,7 @@ The stepped run at twice the capacity, once each: 18 of 66 triggers took under 1
 
 ## Not done
 
-Opens bypass the emulators' queue, so admission does not see a cheap host that alone is saturated. An overload of full hosts is reported, and sheds nothing. Restores have no priority over new connections.
+An overload of full hosts is reported, and sheds nothing. Restores have no priority over new connections.
 A waiting connection whose client has left is noticed only when it is admitted or refused.
 
 ## Rules in detail
@@ -67,7 +67,8 @@ A proxy measures how long the opens of cheap decoys and the syncs of the log que
 | Median delay of opens, or of syncs | The proxy |
 |---|---|
 | 10 ms, or 40 ms | Reserves no follower, opens no spare voter, opens competitors later, and starts a replay only at a debt of 200 ms, or 30 ms if a trigger may come next |
-| 20 ms, or 80 ms, in [nine of ten samples](bugs/wave-1.md) for 1.6 s; or a median of 250 ms | Also admits connections only as others end. The newest goes first, sources take turns, and one that has waited 8 s is refused. `health` and the metric `overloaded` report that |
+| 20 ms, or 80 ms, in [nine of ten samples](bugs/wave-1.md) for 1.6 s, or in half of them [without idle time](bugs/admission-blind.md); or a median of 250 ms | Also admits connections only as others end. The newest goes first, sources take turns, and one that has [waited 5 s](bugs/peak-8.md) is refused. `health` and the metric `overloaded` report that |
+| 250 ms for the [commits of many sources](bugs/limits-7.md) | Admits one connection for each hundred that end |
 
 A proxy that uses a whole core, on a machine with under 15% of idle time, already limits admission at a delay of 5 ms, and keeps its followers. One that uses under a quarter of a core sheds nothing below 250 ms. Pacing follows slow full machines, and discards those latencies 5 s after the last slow replay.
 

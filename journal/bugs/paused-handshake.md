@@ -1,13 +1,11 @@
-# paused-handshake: a connection without a login waits for its paused proxy
+# paused-handshake: a connection without a login waited for its paused proxy
 
-State: open
+State: fixed, unless the proxy also has a session without a standby
 
 - **Found by:** a model. During one pause of 40 s, an SSH and a MySQL client timed out before their logins, after 15 and 25 s. All logged-in sessions continued.
-- **Cause:** the paused proxy's kernel still accepts connections until the switch avoids it, and nothing resets a connection that has no standby. [The commit protocol](../commit-protocol.md) lists this too.
-- **Extent:** 3 to 6 of 60 connections that began during a pause of 3 s, with three proxies. They succeeded at its end.
-- **Not built:**
-  - The switch resets the unclaimed flows after a takeover. It cannot tell them from logged-in sessions without a standby, which survive a pause today.
-    A list of those in each probe reply would do. But a reset also fails the connections that a shorter pause only delays.
-  - Each SYN waits for the process, as with the NFQUEUE gate. A SYN flood would then pass through user space.
-  - SYNs wait only while a heartbeat of the process is overdue. That shortens the window from about 450 to 100 ms, and helps no handshake that has begun.
-- **Test:** none.
+- **Cause:** the paused proxy's kernel still accepts connections until the switch avoids it, and nothing reset a connection without a standby before `eviction_timeout`.
+- **Fix:** a probe's reply says whether all sessions have a standby. If so, a sixth of `eviction_timeout`, and at least 5 s, ends the proxy's flows. The silence of another proxy of the cell defers that, and its loss cancels it, since it may be the standby.
+- **A failed version** let that silence cancel it too. In the first overloaded run, the standby missed its probes for 200 ms while it adopted 172 sessions, and 37 handshakes timed out.
+- **Rejected:** a list of the flows in each reply, and SYNs that wait for the process, which would pass a SYN flood through user space.
+- **Cost:** a pause of 5 to 30 s resets what it only delayed: handshakes, a session in a phase without a checkpoint, and one that lost its standby in the last second.
+- **Tests:** `TestHandshakeOnAPausedProxyIsResetBeforeItsEviction`, `TestPausedProxyIsEvictedEarlyOnlyIfItsSessionsCanMove`.

@@ -140,8 +140,11 @@ func (m fullMachine) listDirectories() []string {
 
 func (m fullMachine) eraseDisk() {
 	m.applyToNodes(m.Kill)
+	m.applyToNodes(m.EraseDisk)
 	for _, directory := range m.listDirectories() {
-		testenv.RequireNoError(m.t, os.RemoveAll(directory))
+		if _, err := os.Stat(directory); !errors.Is(err, os.ErrNotExist) {
+			m.t.Fatalf("%s gives the error %v after erase-disk, expected it to be absent", directory, err)
+		}
 	}
 }
 

@@ -33,3 +33,19 @@ func TestRareStallsOutweighALowerMedianUntilTheyAge(t *testing.T) {
 		t.Fatal("the unused host is still avoided after 270 s")
 	}
 }
+
+// journal/bugs/peak-4.md
+func TestKnownIssueOfAFastHostThatGetsAllVisits(t *testing.T) {
+	p, now := New(Options{}), time.Now()
+	computeCost := func(idleCount int, latency time.Duration) int {
+		m := &member{Decoy: config.Decoy{SessionLimit: 100}, host: &host{agent: newAgentLink(p, config.Agent{}), health: newHostHealth(nil)}}
+		m.load.IdleCount, m.load.ExtraSlotCount = idleCount, 10_000
+		for range 100 {
+			m.host.health.tail.addSample(now, latency)
+		}
+		return candidate{member: m}.computeCost(now, &Request{}, nil)
+	}
+	if crowded, empty := computeCost(5000, 2*time.Millisecond), computeCost(0, 9*time.Millisecond); crowded >= empty {
+		t.Errorf("a host with 5,000 visits costs %d, and an empty one that is 7 ms slower %d, expected the known issue's lower cost of the first", crowded, empty)
+	}
+}
