@@ -21,7 +21,7 @@ database that starts later. It is not part of the session's binding, which goes 
 **A seed has a database of its own.** The emulator adds its name to the recorded lists, and escalates any use of a table there.
 
 **`/sys/devices/system`** is in the image once for each number of CPUs, and the binding mounts one. The first version unmounted the previous one.
-An unmount waits for an RCU grace period, so mounts are now stacked, and a sandbox is not reset after 32.
+An unmount waits for an RCU grace period, so mounts were then stacked. That [showed earlier visits](bugs/fleet-7.md), and the reset now unmounts.
 
 ## Results
 

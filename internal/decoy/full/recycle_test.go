@@ -174,5 +174,5 @@ func TestResetSlotShowsTheMachineOfItsNextAddress(t *testing.T) {
 	testenv.RequireNoError(t, err)
 	next := slot.service.newSlot(box)
 	testenv.RequireNoError(t, next.bindIdentity(t.Context(), binding))
-	openShell(t, next, binding).expectOutput(survey, "4\n4\n0-3\n83886080\n/home:\n\n/root:\n")
+	openShell(t, next, binding).expectOutput(survey+"; grep -c ' /sys/devices/system ' /proc/self/mountinfo", "4\n4\n0-3\n83886080\n/home:\n\n/root:\n1\n")
 }

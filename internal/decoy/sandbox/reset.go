@@ -21,9 +21,6 @@ func (s *Sandbox) Reset(ctx context.Context) (*Sandbox, error) {
 	if s.interceptor.HasLastingState() {
 		return nil, errLastingState
 	}
-	if s.systemMountCount >= systemMountLimit {
-		return nil, fmt.Errorf("the sandbox has had %d numbers of CPUs", s.systemMountCount)
-	}
 	next := newSandbox(s.instance, s.control.revoke())
 	s.cancel(errReset)
 	if ended := s.lastSession.Load(); ended != nil {

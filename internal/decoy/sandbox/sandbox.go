@@ -71,8 +71,7 @@ type instance struct {
 	// hasRelayedSys is false if the guest has mounted its own sysfs.
 	hasRelayedSys bool
 	// machine is that of the latest Bind.
-	machine          hardware.Machine
-	systemMountCount int
+	machine hardware.Machine
 	// guestContext ends when the guest has exited.
 	guestContext context.Context
 	// schedulingMutex orders the changes of isYielding.

@@ -5,26 +5,22 @@ import (
 
 	"decoysplice/internal/decoy/hostmodel"
 	"decoysplice/internal/decoy/sandbox/control"
+	"decoysplice/internal/decoy/sandbox/hardware"
 	"decoysplice/internal/decoy/sandbox/layout"
 	"decoysplice/internal/decoy/statedelta"
 	"decoysplice/internal/protocol"
 )
 
-// systemMountLimit bounds the mounts that the bindings of a sandbox leave on /sys/devices/system.
-const systemMountLimit = 32
-
-// addHardware completes request if the sandbox has shown another machine so far.
+// addHardware completes request with what the sandbox does not show yet.
 func (s *Sandbox) addHardware(request *control.Bind, binding protocol.Binding) {
 	machine := hostmodel.NewHost(binding).DeriveHardware()
-	if machine == s.machine {
-		return
-	}
-	if request.Files = append(request.Files, layout.ListHardwareFiles(machine)...); machine.CPUCount != s.machine.CPUCount {
+	if machine.CPUCount != hardware.Default.CPUCount {
 		request.SystemDirectory = machine.GetSystemDirectory()
-		s.systemMountCount++
 	}
-	s.machine = machine
-	s.interceptor.SetHardware(machine)
+	if machine != s.machine {
+		s.machine, request.Files = machine, append(request.Files, layout.ListHardwareFiles(machine)...)
+		s.interceptor.SetHardware(machine)
+	}
 }
 
 // addInitialFiles creates the users of binding and the files of its role, as an emulator does.

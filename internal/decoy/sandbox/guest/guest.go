@@ -74,6 +74,8 @@ type guest struct {
 	singleID   bool
 	isRestored bool
 	isShutDown bool
+	// hasBoundSystemDirectory is set while that of control.Bind covers the default one.
+	hasBoundSystemDirectory bool
 	// diskBytes is that of control.Limits.
 	diskBytes uint64
 	kernel    kernelControls
@@ -100,7 +102,7 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 		}
 		return g.buildBootReply(*request)
 	case *control.Reset:
-		err = g.reset()
+		err = errors.Join(g.reset(), g.detachSystemDirectory())
 	case *control.Save:
 		err = g.save(descriptors[0])
 	case *control.Snapshot:

@@ -26,6 +26,7 @@ func (g *guest) bindIdentity(binding *control.Bind) error {
 		if err := g.attachSystemDirectory(binding.SystemDirectory); err != nil {
 			return err
 		}
+		g.hasBoundSystemDirectory = true
 	}
 	g.fileTime = int64(binding.FileTime)
 	err := errors.Join(g.createFiles(binding.Files), g.setFileTimes(binding.Files), g.setFileTimes(g.skeleton))

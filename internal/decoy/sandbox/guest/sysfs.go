@@ -55,7 +55,6 @@ func (g *guest) bindSysfsEntries(mounts map[string]int) error {
 	return err
 }
 
-// attachSystemDirectory covers an earlier one, because an unmount waits for all processors of the host.
 func (g *guest) attachSystemDirectory(name string) error {
 	system, err := cloneTree(g.root.imageSys, name)
 	if err != nil {
@@ -63,6 +62,15 @@ func (g *guest) attachSystemDirectory(name string) error {
 	}
 	defer unix.Close(system)
 	return attachReadOnly(system, "sys/devices/system")
+}
+
+// detachSystemDirectory removes that of a binding, which the next session would find in its mount table.
+func (g *guest) detachSystemDirectory() error {
+	if !g.hasBoundSystemDirectory {
+		return nil
+	}
+	g.hasBoundSystemDirectory = false
+	return os.NewSyscallError("umount2", unix.Unmount("/sys/devices/system", unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW))
 }
 
 // mountSysRoot prefers the directory of package procfiles, in which a write fails as in sysfs.
