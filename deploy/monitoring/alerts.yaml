@@ -40,7 +40,7 @@ groups:
         expr: sum(rate(decoysplice_handoffs_within_20ms_total[15m])) / sum(rate(decoysplice_handoffs_total[15m])) < 0.9
         for: 15m
         labels: {severity: warning}
-        annotations: {summary: "Only {{ $value | humanizePercentage }} of handoffs commit within 20 ms"}
+        annotations: {summary: "Only {{ $value | humanizePercentage }} of handoffs are answered within 20 ms"}
       - alert: VotesFallingBack
         expr: sum(rate(decoysplice_votes_total{outcome="fallback"}[15m])) / sum(rate(decoysplice_votes_total[15m])) > 0.1
         for: 15m

@@ -56,7 +56,8 @@ func dropInternal(items []FeedItem) []FeedItem {
 	return slices.DeleteFunc(items, func(item FeedItem) bool {
 		_, isKeystroke := item.Event.(keystroke)
 		_, isFileHead := item.Event.(event.FileData)
-		return isKeystroke || isFileHead
+		_, isTiming := item.Event.(event.HandoffReply)
+		return isKeystroke || isFileHead || isTiming
 	})
 }
 

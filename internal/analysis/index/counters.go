@@ -79,7 +79,7 @@ func (b counterBuffer) countHandoff(state *sessionState, count int64) {
 	if len(state.HoldStarts) == 0 || len(state.HoldEnds) == 0 {
 		return
 	}
-	startTime, stall := state.HoldStarts[0], state.sumHolds()
+	startTime, stall := state.HoldStarts[0], state.sumHolds()+state.ReplyDelay
 	bucket := int(math.Ceil(stallBucketsPerOctave * math.Log2(float64(max(stall.Microseconds(), 1)))))
 	b.addCount(startTime, stallPrefix+strconv.Itoa(bucket), count)
 	b.addCount(startTime, "handoffs_"+state.Handoff, count)

@@ -14,7 +14,7 @@ func (a Activity) isOwn() bool {
 	switch details := a.Event.(type) {
 	case event.FileChange:
 		return details.IsEmulated
-	case event.Activity, event.Egress, keystroke:
+	case event.Activity, event.Egress, keystroke, event.HandoffReply:
 		return false
 	}
 	return a.Sequence > 0

@@ -85,6 +85,8 @@ type sessionState struct {
 	// HoldStarts and HoldEnds have the ascending times of the escalations and of their outcomes.
 	HoldStarts []time.Time `json:"hold_starts,omitempty"`
 	HoldEnds   []time.Time `json:"hold_ends,omitempty"`
+	// ReplyDelay is that of event.HandoffReply.
+	ReplyDelay time.Duration `json:"reply_delay,omitempty"`
 	// AbortCause is the whole cause in the aborts table's row.
 	AbortCause string `json:"abort_cause,omitempty"`
 	// LastTime is that of the latest activity, and MigrationTime that of the move to Proxy.
@@ -198,6 +200,8 @@ func (s *sessionState) applyEvent(activity Activity) (terms []term) {
 		}
 	case event.Attach:
 		terms = s.setPrimary(activity, details.Decoy, details.Tier)
+	case event.HandoffReply:
+		s.ReplyDelay = details.Delay
 	case event.HandoffBegin:
 		insertTime(&s.HoldStarts, activity.Time)
 	case event.Commit:

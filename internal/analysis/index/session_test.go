@@ -95,7 +95,8 @@ func TestHandoffQualityIsCountedOnce(t *testing.T) {
 	x, commit := openIndex(t, t.TempDir(), reader.NewOffline(nil)), event.Commit{Cause: event.CauseHandoff}
 	staying := newSession(trafficStart, event.HandoffBegin{}, commit, event.Close{})
 	staying[3].Time = trafficStart.Add(2 * event.DepartureWindow)
-	applyInOrder(t, x, slices.Concat(staying, newSession(trafficStart, event.HandoffBegin{}, "a", "b", commit),
+	lateReply := newSession(trafficStart, event.HandoffBegin{}, commit, event.HandoffReply{Delay: event.MaxUnnoticedStall})
+	applyInOrder(t, x, slices.Concat(staying, lateReply, newSession(trafficStart, event.HandoffBegin{}, "a", "b", commit),
 		newSession(trafficStart, event.HandoffBegin{}, event.HandoffAbort{}, event.Close{}))...)
 	if values := getTotals(t, x, trafficStart); values["handoffs_within_20ms"] != 1 || values["handoff_departures"] != 1 {
 		t.Errorf("the totals are %v, expected one fast handoff and one departure", values)

@@ -74,7 +74,7 @@ func DescribeEvent(details event.Event) string {
 		return addPrefix("retracted: ", text)
 	case event.Splice:
 		return "packet splice started"
-	case event.Secret, event.ChannelSetup, event.Plaintext, event.Command, event.Message:
+	case event.HandoffReply, event.Secret, event.ChannelSetup, event.Plaintext, event.Command, event.Message:
 		return ""
 	default:
 		return fmt.Sprintf("%s %+v", details.EventName(), details)

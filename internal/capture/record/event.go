@@ -24,6 +24,7 @@ var eventDecoders = map[string]func([]byte) (event.Event, error){
 	event.Restore{}.EventName():       decodeEventAs[event.Restore],
 	event.Attach{}.EventName():        decodeEventAs[event.Attach],
 	event.HandoffBegin{}.EventName():  decodeEventAs[event.HandoffBegin],
+	event.HandoffReply{}.EventName():  decodeEventAs[event.HandoffReply],
 	event.HandoffAbort{}.EventName():  decodeEventAs[event.HandoffAbort],
 	event.Commit{}.EventName():        decodeEventAs[event.Commit],
 	event.RuleMatch{}.EventName():     decodeEventAs[event.RuleMatch],

@@ -153,6 +153,6 @@ type waitObserver connection
 
 func (o *waitObserver) Observe(seconds float64) {
 	if o.server.metrics.captureWait.Observe(seconds); o.relay.Load() != nil {
-		o.server.pressure.ObserveCommitWait((*connection)(o).getSourceKey(), time.Duration(seconds * float64(time.Second)))
+		o.server.pressure.ObserveCommitWait((*connection)(o).getSourceKey(), time.Duration(seconds*float64(time.Second)))
 	}
 }

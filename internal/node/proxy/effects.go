@@ -89,6 +89,7 @@ func (e *effects) Deliver(output protocol.Message) {
 	failpoint.Trace("effects", e.server.node.Name, e, "deliver")
 	e.recordWrittenFiles(&output)
 	e.socket.appendOutput(output)
+	e.handoffStall.addOutput(output.Size())
 	(*relay)(e).enqueueLocked(&e.outbox, output)
 }
 

@@ -35,9 +35,9 @@ func (s *server) registerMetrics(m *monitor.Monitor) {
 		archives:      m.NewCounterSet("slot_archives_total", "Archives of departed visits' slots.", "outcome", "saved", "failed", "restored"),
 		fallbacks:     m.NewCounterSet("slot_fallbacks_total", "Times that a slot's writes were confirmed with one copy, until its next archive.", "cause", slotarchive.FallbackCauses...),
 		droppedProbes: m.NewCounter("probes_dropped_total", "Raw connections beyond the limits for scans, which are not logged."),
-		fastHandoffs:  m.NewCounter("handoffs_within_20ms_total", "Escalations that committed within 20 ms."),
+		fastHandoffs:  m.NewCounter("handoffs_within_20ms_total", "Committed escalations that held their session and its first reply for at most 20 ms."),
 		departures:    m.NewCounter("handoff_departures_total", "Sessions that ended within 2 s of the first outcome of their escalation."),
-		handoffStall:  m.NewHistogram("handoff_stall_seconds", "Time from an escalation to its first outcome.", latencyBounds...),
+		handoffStall:  m.NewHistogram("handoff_stall_seconds", "Time from an escalation to its first outcome, plus the wait of a full machine's first reply.", latencyBounds...),
 		captureWait: prometheus.ObserverFunc(func(seconds float64) {
 			captureWait.Observe(seconds)
 			s.pressure.ObserveLogWait(time.Duration(seconds * float64(time.Second)))
@@ -99,9 +99,10 @@ func (r *relay) countHandoff(outcome string, isLate bool) {
 		// A service without a full machine has no load to report.
 		r.server.pressure.ObserveHandoff(isLate && r.server.decoys.HasAvailableDecoy(protocol.Full, r.binding.Persona, r.binding.Protocol))
 		r.server.metrics.handoffs.Increment(outcome)
-		r.server.metrics.handoffStall.Observe(time.Since(r.handoffStartTime).Seconds())
-		if outcome == "committed" && time.Since(r.handoffStartTime) <= event.MaxUnnoticedStall {
-			r.server.metrics.fastHandoffs.Inc()
+		if outcome == "committed" {
+			r.handoffStall.holdTime = max(time.Since(r.handoffStartTime), time.Nanosecond)
+		} else {
+			r.server.metrics.handoffStall.Observe(time.Since(r.handoffStartTime).Seconds())
 		}
 		r.handoffStartTime = time.Time{}
 		r.handoffEndTime.CompareAndSwap(nil, new(time.Now()))

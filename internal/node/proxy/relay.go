@@ -64,6 +64,7 @@ type relay struct {
 	isDrained atomic.Bool
 	// handoffStartTime is zero unless an escalation awaits its outcome.
 	handoffStartTime time.Time
+	handoffStall     handoffStall
 	// promotionEpoch is that of the machine's latest promotion, until its record is durable.
 	promotionEpoch uint32
 	// replacementDecoy gets the next cheap leg after a takeover. It has produced the transcript, which no other may reproduce.
@@ -150,6 +151,7 @@ func (r *relay) run() string {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.countStallLocked(0)
 	r.transcript.Close()
 	return r.closeReason
 }
@@ -315,6 +317,7 @@ func (r *relay) reportDelivered(size int, err error) {
 }
 
 func (r *relay) handleDelivered(size int, err error) {
+	r.timeDeliveryLocked(size)
 	r.stepLocked(func(now time.Duration) {
 		r.machine.HandleDelivered(size)
 		if err != nil {

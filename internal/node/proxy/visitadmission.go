@@ -39,6 +39,7 @@ func (e *effects) RetainLeg(id session.LegID) {
 
 // AdmitOutput implements session.Visit.
 func (e *effects) AdmitOutput() bool {
+	e.handoffStall.markOutputReady()
 	r, v := (*relay)(e), &e.visit
 	status, isFull := v.member.GetStatus(), r.machine.GetTier() == protocol.Full
 	switch {

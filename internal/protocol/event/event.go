@@ -97,9 +97,18 @@ type HandoffBegin struct {
 	Command string `json:"command,omitempty"`
 }
 
+// HandoffReply follows the first reply after a handoff.
+type HandoffReply struct {
+	// Delay is the time for which the proxy has held the reply after the Commit, until it was durable and sent.
+	Delay time.Duration `json:"delay_ns"`
+}
+
+// EventName implements Event.
+func (HandoffReply) EventName() string { return "handoff_reply" }
+
 // Limits by which the console and the metrics judge a handoff.
 const (
-	// MaxUnnoticedStall is the target for the time from a HandoffBegin to its Commit.
+	// MaxUnnoticedStall is the target for the time from a HandoffBegin to its Commit, plus HandoffReply.Delay.
 	MaxUnnoticedStall = 20 * time.Millisecond
 	// DepartureWindow is the time after the first outcome of a handoff in which the
 	// end of the session may be the attacker's reaction to it.

@@ -54,12 +54,12 @@ type Controller struct {
 	// Each kind has its own median, or the many samples of the log would hide saturated cheap hosts.
 	openStalls, logStalls gauge
 	// commitStalls omits handshakes, which wait for no standby and no visit.
-	commitStalls sourceGauge
-	saturation                          saturationGauge
-	handoffs                            handoffGauge
-	level                               atomic.Int32
-	isOverloaded                        atomic.Bool
-	departureCount                      atomic.Int64
+	commitStalls   sourceGauge
+	saturation     saturationGauge
+	handoffs       handoffGauge
+	level          atomic.Int32
+	isOverloaded   atomic.Bool
+	departureCount atomic.Int64
 
 	mutex sync.Mutex
 	// allowance is added to credit in each interval. It is 0 before Start.
