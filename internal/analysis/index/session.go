@@ -200,8 +200,6 @@ func (s *sessionState) applyEvent(activity Activity) (terms []term) {
 		}
 	case event.Attach:
 		terms = s.setPrimary(activity, details.Decoy, details.Tier)
-	case event.HandoffReply:
-		s.ReplyDelay = details.Delay
 	case event.HandoffBegin:
 		insertTime(&s.HoldStarts, activity.Time)
 	case event.Commit:

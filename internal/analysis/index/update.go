@@ -180,6 +180,10 @@ func (t *transaction) applyToSession(state *sessionState, activities []Activity,
 			}
 			continue
 		}
+		if reply, isReply := activity.Event.(event.HandoffReply); isReply {
+			state.ReplyDelay = reply.Delay
+			continue
+		}
 		if inside, isInside := activity.Event.(event.Activity); isInside {
 			if state.MachineTime = max(state.MachineTime, activity.Time.Unix()); activity.isOwn() {
 				state.HighestSequence = max(state.HighestSequence, activity.Sequence)
