@@ -27,7 +27,7 @@ One run for each step, on one core of a 32-core AMD EPYC VM at a load average of
 **A wrong guess.** The limit on reading ahead gained nothing here. The clients' windows never arrived: each ACK waits for a commit, which waits for an append to the visit's log, which takes four or more round trips on the starved CPU.
 The limit stays because it keeps fast uploads from filling the [buffers](unread-output.md).
 
-**Cost.** A third to a half of these clients are refused. While the replies to eight or more sources a second are slow, for whatever cause, a proxy admits almost nobody.
+**Cost.** A third to a half of these clients are refused. While the replies to eight or more sources a second are slow, for whatever cause, a proxy with 32 connections admits almost nobody.
 
 **Remains.** The margin is small. Admission cannot help if all clients log in first and then upload together.
 

@@ -107,7 +107,10 @@ func (c *connection) admitConnection() (cause string, err error) {
 	if err := c.server.pressure.WaitForTurn(c.socket.ctx, c.getSourceKey(), c.getDescriptor().UnsupportedTimeout); err != nil {
 		return "overload", err
 	}
-	return "limit", c.server.admission.admitOccupant(c, c.settings.deployment.Sessions, true)
+	if err = c.server.admission.admitOccupant(c, c.settings.deployment.Sessions, true); err != nil {
+		c.server.pressure.ObserveDeparture()
+	}
+	return "limit", err
 }
 
 func (c *connection) releaseAdmission() {

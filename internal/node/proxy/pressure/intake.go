@@ -36,6 +36,8 @@ const (
 	stalledGain, gainRecovery = 0.01, 1.25
 	// minimumDepartureRate lets connections in, and so samples, while none ends.
 	minimumDepartureRate = 2
+	// guaranteedCount is the number of connections that a proxy serves at any delay, whose cause is then elsewhere.
+	guaranteedCount = 32
 	// guaranteedCores is the CPU use up to which the proxy is not the cause of a congestion.
 	guaranteedCores = 0.25
 	// stallDelayLimit is the median delay that counts as Congested at any CPU use. A starved proxy, or one that waits
@@ -60,6 +62,7 @@ type Controller struct {
 	level          atomic.Int32
 	isOverloaded   atomic.Bool
 	departureCount atomic.Int64
+	liveCount      atomic.Int64
 
 	mutex sync.Mutex
 	// allowance is added to credit in each interval. It is 0 before Start.
@@ -122,7 +125,7 @@ func (c *Controller) IsOverloaded() bool { return c.isOverloaded.Load() }
 // refuses the connection after overloadTimeout, which must be shorter than the timeouts of its protocol's clients.
 func (c *Controller) WaitForTurn(ctx context.Context, source netip.Addr, overloadTimeout time.Duration) error {
 	c.mutex.Lock()
-	if c.allowance == 0 || c.credit >= 1 {
+	if c.allowance == 0 || c.canAdmitLocked() {
 		c.spendCreditLocked()
 		c.mutex.Unlock()
 		return nil
@@ -142,15 +145,30 @@ func (c *Controller) WaitForTurn(ctx context.Context, source netip.Addr, overloa
 	case <-added.admitted:
 		return nil
 	case <-ctx.Done():
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	select {
+	case <-added.admitted: // liveCount includes it.
+		return nil
+	default:
 		return context.Cause(ctx)
 	}
 }
 
 // ObserveDeparture reports the end of a connection for which WaitForTurn has returned nil.
-func (c *Controller) ObserveDeparture() { c.departureCount.Add(1) }
+func (c *Controller) ObserveDeparture() {
+	c.departureCount.Add(1)
+	c.liveCount.Add(-1)
+}
+
+func (c *Controller) canAdmitLocked() bool {
+	return c.credit >= 1 || c.liveCount.Load() < guaranteedCount
+}
 
 func (c *Controller) spendCreditLocked() {
-	c.credit--
+	c.credit = max(c.credit-1, 0)
+	c.liveCount.Add(1)
 	c.admittedCount++
 }
 
@@ -180,7 +198,7 @@ func (c *Controller) finishInterval(usedCores float64) {
 		c.allowance = c.gain * max(c.departureRate, minimumDepartureRate)
 	}
 	c.credit, c.admittedCount = min(c.credit, 1)+c.allowance, 0
-	for c.backlog.removeExpired(); c.backlog.count > 0 && c.credit >= 1; c.spendCreditLocked() {
+	for c.backlog.removeExpired(); c.backlog.count > 0 && c.canAdmitLocked(); c.spendCreditLocked() {
 		c.backlog.admitNext()
 	}
 	c.isOverloaded.Store(c.gain > 0 && c.backlog.count > 0)

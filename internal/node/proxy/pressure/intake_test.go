@@ -240,8 +240,8 @@ func TestStalledSessionsStopAdmissionOnASmallMachine(t *testing.T) {
 			}
 			time.Sleep(interval)
 		}
-		if clients.Wait(); admittedCount.Load() > 6*rate {
-			t.Errorf("%d of %d connections were admitted, expected at most %d", admittedCount.Load(), 60*rate, 6*rate)
+		if clients.Wait(); admittedCount.Load() > guaranteedCount+3*rate {
+			t.Errorf("%d of %d connections were admitted, expected at most %d", admittedCount.Load(), 60*rate, guaranteedCount+3*rate)
 		}
 		time.Sleep(5 * time.Second)
 		for range 2 * initialAllowance {
@@ -255,6 +255,11 @@ func TestStalledSessionsStopAdmissionOnASmallMachine(t *testing.T) {
 func TestOverloadRefusesAConnectionBeforeItsClientsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, startTime := Controller{allowance: stalledGain, gain: stalledGain}, time.Now()
+		for range guaranteedCount {
+			if err := c.WaitForTurn(t.Context(), netip.IPv6Loopback(), time.Second); err != nil {
+				t.Fatalf("one of the first %d connections got the error %v", guaranteedCount, err)
+			}
+		}
 		if err := c.WaitForTurn(t.Context(), netip.IPv6Loopback(), time.Second); !errors.Is(err, ErrOverloaded) || time.Since(startTime) != time.Second {
 			t.Errorf("the error is %v after %s, expected a refusal after 1 s", err, time.Since(startTime))
 		}
