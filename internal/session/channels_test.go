@@ -40,6 +40,20 @@ func TestClosedChannelKeepsNoExchange(t *testing.T) {
 	}
 }
 
+func TestRawClientThatOnlyHalfClosesGetsLaterOutput(t *testing.T) {
+	h := newHarness(t, Options{})
+	h.isRaw = true
+	h.machine.HandleDelivered(h.machine.undeliveredSize)
+	h.machine.HandleInput(protocol.Message{Kind: protocol.KindCloseWrite, Flags: protocol.Continue})
+	h.advanceClock(0)
+	h.advanceClock(closeTimeout / 2)
+	h.sendOutput(0, "banner", protocol.Stream)
+	h.expectEffects("send 0 ", "deliver banner")
+	h.machine.HandleDelivered(h.machine.undeliveredSize)
+	h.advanceClock(closeTimeout)
+	h.expectEffects("close 0", "finish attacker closed")
+}
+
 func TestHalfCloseWaitsForASlowReplyAndASlowReader(t *testing.T) {
 	h := newFullHarness(t, Options{}, "query")
 	h.machine.HandleDelivered(h.machine.undeliveredSize)

@@ -126,7 +126,7 @@ func (cl *closer) advanceClose() {
 		cl.closeAfterOutput(cl.endReason)
 	case cl.primary != nil && cl.primary.ended && cl.primary.getQueuedSize() == 0 && cl.undeliveredSize == 0:
 		cl.closeAfterOutput("decoy closed")
-	case cl.inputs.halfClosed && (cl.isAnswered() && cl.inputs.size+cl.undeliveredSize == 0 && !cl.inputs.hasTypeAhead || cl.now >= cl.getHalfCloseDeadline()):
+	case cl.inputs.halfClosed && (!cl.semantics.IsRaw() && cl.isAnswered() && cl.inputs.size+cl.undeliveredSize == 0 && !cl.inputs.hasTypeAhead || cl.now >= cl.getHalfCloseDeadline()):
 		cl.closeAfterOutput("attacker closed")
 	case cl.inputs.halfClosed:
 		cl.scheduleWakeup(cl.getHalfCloseDeadline())

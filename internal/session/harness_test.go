@@ -32,6 +32,7 @@ type harness struct {
 	machine                    *Machine
 	now                        time.Duration
 	effects                    []string
+	isRaw                      bool
 	lead                       time.Duration
 	hasTranslation, overloaded bool
 	sentFlags                  protocol.Flags
@@ -235,6 +236,8 @@ func (h *harness) IsReadOnly(input protocol.Message) bool {
 func (h *harness) MayHideWrite(input protocol.Message, hasVisitWritten bool) bool {
 	return input.Command == "commit" && hasVisitWritten || string(input.Data) == "\x0f"
 }
+
+func (h *harness) IsRaw() bool { return h.isRaw }
 
 func (h *harness) BuildSubstitutes(refused []protocol.Message, _ protocol.Message) []protocol.Message {
 	if refused[0].Command != "substitutable" {

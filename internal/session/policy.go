@@ -65,6 +65,8 @@ type Semantics interface {
 	IsReadOnly(input protocol.Message) bool
 	// MayHideWrite reports whether such an input may still write on a third-party decoy.
 	MayHideWrite(input protocol.Message, hasVisitWritten bool) bool
+	// IsRaw reports whether the protocol has no exchanges, so that a decoy may send at any time.
+	IsRaw() bool
 	// IsIndependent reports whether input is a read-only command with a channel of its own, which does not look at other processes.
 	IsIndependent(input protocol.Message) bool
 	// ListPaths returns the files that input names, with "/" for any that it computes.

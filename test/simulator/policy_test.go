@@ -110,6 +110,8 @@ func (policy) IsDeterministic(input protocol.Message) bool {
 
 func (policy) MayHideWrite(protocol.Message, bool) bool { return false }
 
+func (policy) IsRaw() bool { return false }
+
 func (policy) IsReadOnly(input protocol.Message) bool {
 	return !strings.HasPrefix(input.Command, programWrite)
 }

@@ -8,6 +8,7 @@ import (
 	"decoysplice/internal/node/proxy/pool"
 	"decoysplice/internal/node/proxy/pressure"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/generic"
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/verify"
 	"decoysplice/internal/session"
@@ -105,6 +106,8 @@ func (c *connection) isReadOnly(input protocol.Message) bool {
 func (p *policy) MayHideWrite(input protocol.Message, hasVisitWritten bool) bool {
 	return p.getDescriptor().MayHideWrite(input, hasVisitWritten)
 }
+
+func (p *policy) IsRaw() bool { return p.binding.Protocol == generic.RawName }
 
 func (p *policy) ListPaths(input protocol.Message) []string {
 	return p.getDescriptor().ListPaths(input)
