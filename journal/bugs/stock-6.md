@@ -15,4 +15,4 @@ State: fixed for a restart that the agent sees
 | Complete connections as probes | Honeypots log each, and MariaDB and OpenSSH can block their source |
 | Handing the visit off by its log | It would keep the value, but a session cannot start with a handoff. Not built |
 
-**Tests.** `TestVisitIsRefusedAfterItsServerHasRestarted` and `TestProbeForARestartOpensNoConnection`.
+**Tests.** `TestVisitIsRefusedAfterItsServerHasRestarted` and `TestProbeForARestartOpensNoConnection`. `TestKnownIssueOfAServerThatRestartsWithItsAgent` expects one case that is left.

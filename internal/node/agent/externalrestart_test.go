@@ -10,6 +10,7 @@ import (
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/protocol"
 )
 
 func TestProbeForARestartOpensNoConnection(t *testing.T) {
@@ -28,4 +29,10 @@ func TestProbeForARestartOpensNoConnection(t *testing.T) {
 	if listener.Close(); !b.isPortClosed(t.Context(), address.Port(), time.Now().Add(time.Minute)) {
 		t.Error("the closed port counts as listening")
 	}
+}
+
+// An agent that has restarted does not know whether the server has too.
+func TestKnownIssueOfAServerThatRestartsWithItsAgent(t *testing.T) {
+	restarted := &restartTracker{refusalCount: 1}
+	testenv.RequireNoError(t, restarted.admitSession(protocol.Binding{NeedsEarlierWrites: true}))
 }
