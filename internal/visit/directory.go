@@ -22,6 +22,8 @@ const (
 	passwordTTL = 24 * time.Hour
 	// passwordEntryLimit is the number of entries above which that does not apply.
 	passwordEntryLimit = 200_000
+	// expiryGracePeriod exceeds a login's wait for a majority of the owners.
+	expiryGracePeriod = 2 * time.Minute
 )
 
 // Directory holds the visits that a node owns. It is safe for concurrent use.
@@ -89,6 +91,7 @@ type memberConn struct {
 	intent                        intent
 	sentView                      []byte // encoded
 	keepsVisit, hasLeft, isClosed bool
+	hasLackedQuorum               bool
 	// ownersEpoch is the member's, and joinEpoch was the directory's at joinTime.
 	ownersEpoch, joinEpoch Epoch
 }
@@ -240,7 +243,7 @@ func (c *memberConn) applyRequestLocked(next request) {
 			d.removeBlobLocked(e, id)
 		}
 	}
-	c.Epoch, c.ownersEpoch, c.hasLeft = next.Epoch, next.OwnersEpoch, next.HasLeft
+	c.Epoch, c.ownersEpoch, c.hasLeft, c.hasLackedQuorum = next.Epoch, next.OwnersEpoch, next.HasLeft, next.HasLackedQuorum
 	if next.ReleaseSequence > c.sequence {
 		e.applyIntent(c, intentNone)
 	}
@@ -375,6 +378,8 @@ func (d *Directory) startExpiryLocked(e *entry, timeout time.Duration) {
 		case e.expiry != timer:
 		case remaining > 0:
 			timer.Reset(remaining)
+		case -remaining < expiryGracePeriod && e.hasLoginFromBefore(d.getExpiryTimeLocked(e)):
+			timer.Reset(time.Second)
 		default:
 			d.expireEntryLocked(e)
 		}
@@ -383,6 +388,17 @@ func (d *Directory) startExpiryLocked(e *entry, timeout time.Duration) {
 	if !e.record.isEmpty() {
 		d.store.markChanged(e.key)
 	}
+}
+
+// hasLoginFromBefore reports whether a session that has had to wait for a majority joined before expiryTime.
+// It cannot keep the visit meanwhile, and would otherwise find it empty. A retry does not count.
+func (e *entry) hasLoginFromBefore(expiryTime time.Time) bool {
+	for member := range e.members {
+		if member.hasLackedQuorum && member.joinTime.Before(expiryTime) && e.record.hasState() {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *Directory) expireEntryLocked(e *entry) {

@@ -47,7 +47,7 @@ type Member struct {
 	// owesRelease is set while a release of the token waits for the pending changes.
 	owesRelease                         bool
 	keepsVisit, needsAllOwners, hasLeft bool
-	isCarryScheduled                    bool
+	isCarryScheduled, hasLackedQuorum   bool
 	// hasEarlyConfirmation is set from a RequireConfirmation until the next ConfirmSlot.
 	hasEarlyConfirmation bool
 }
@@ -284,6 +284,9 @@ func (m *Member) synchronizeLocked() {
 		AppendedVersion: m.appends.appendedVersion, AppendErr: m.appends.err, QueuedBytes: m.appends.queuedBytes, RemainingBytes: m.getRemainingBytesLocked(),
 	}
 	status.Version = m.committed.Version
+	if !status.HasQuorum && !m.keepsVisit && !m.isObserver() && m.record.hasState() && slices.ContainsFunc(m.owners, (*ownerLink).isDown) {
+		m.hasLackedQuorum = true
+	}
 	if m.hasOtherIdentityLocked() {
 		m.appends.err = ErrOtherIdentity
 		status.HasQuorum, status.HasToken, status.AppendErr = false, false, ErrOtherIdentity

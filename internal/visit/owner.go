@@ -49,6 +49,10 @@ func startOwnerLinkLocked(m *Member, agent candidate) *ownerLink {
 
 func (o *ownerLink) isAvailable() bool { return !o.hasFailed && !o.isSilent }
 
+func (o *ownerLink) isDown() bool {
+	return !o.isAvailable() || o.view != nil && !o.view.Recovery.isComplete()
+}
+
 func (o *ownerLink) isLocked() bool { return o.isAvailable() && o.view != nil && o.view.IsLocked }
 
 func (o *ownerLink) isContended() bool { return o.isCurrent() && o.view.IsContended }
@@ -149,7 +153,7 @@ func (o *ownerLink) buildRequest() request {
 		Sequence: o.sequence, ReleaseSequence: o.releaseSequence, Intent: o.intent, Epoch: m.session.Epoch,
 		Promise: m.proposal.ballot, Record: m.record, Guess: o.guess, FreedBlobs: o.freedBlobs, OwnersEpoch: m.ownersEpoch,
 	}
-	next.UsedSlot = m.usedSlot
+	next.UsedSlot, next.HasLackedQuorum = m.usedSlot, m.hasLackedQuorum
 	next.KeepsVisit = m.keepsVisit && (m.record.hasState() || m.appends.isRunning)
 	next.HasLeft = next.KeepsVisit && m.hasLeft && m.record.hasBlobs()
 	hasOlderState := o.view != nil && o.view.Record.hasState()
@@ -168,7 +172,7 @@ func (o *ownerLink) hasUnsentChange() bool {
 	m, next, sent := o.member, o.buildRequest(), &o.sentRequest
 	carriesRecord := m.hasLeft || m.record.Ballot == m.proposal.ballot
 	return next.Sequence != sent.Sequence || next.KeepsVisit != sent.KeepsVisit || next.Promise != sent.Promise || len(o.freedBlobs) > 0 ||
-		next.HasLeft != sent.HasLeft || next.UsedSlot != sent.UsedSlot || next.KeepsVisit && next.OwnersEpoch.ChangeID != sent.OwnersEpoch.ChangeID ||
+		next.HasLackedQuorum != sent.HasLackedQuorum || next.HasLeft != sent.HasLeft || next.UsedSlot != sent.UsedSlot || next.KeepsVisit && next.OwnersEpoch.ChangeID != sent.OwnersEpoch.ChangeID ||
 		carriesRecord && next.Record.Ballot.isAbove(sent.Record.Ballot) || !slices.Equal(next.Record.Attempts, sent.Record.Attempts)
 }
 

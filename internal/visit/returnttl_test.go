@@ -84,3 +84,17 @@ func TestRestoredReturnTTLDoesNotExtendFormerOwners(t *testing.T) {
 		time.Sleep(2*returnTTL + ballotListTimeout) // ends the requests for their lists
 	})
 }
+
+func TestVisitDoesNotExpireUnderALoginThatWaitsForItsOwners(t *testing.T) {
+	runOnCluster(t, threeAgents, func(t *testing.T, c *modelCluster) {
+		owners := c.rankOwnerNames()
+		m, _ := c.enterVisit(t, newBinding(0))
+		commitDeltas(t, m, 1)
+		leaveVisit(m)
+		c.stopOwner(owners[0])
+		c.stopOwner(owners[1])
+		time.Sleep(returnTTL - 10*time.Second)
+		time.AfterFunc(40*time.Second, func() { c.startOwner(owners[1], copyDisk(c.owners[owners[1]], recoveryIntact)) })
+		c.expectPayloadSizes(t, 1)
+	})
+}

@@ -210,6 +210,8 @@ type request struct {
 	OwnersEpoch     Epoch
 	// KeepsVisit suspends the expiry of the visit.
 	KeepsVisit bool
+	// HasLackedQuorum postpones it for a session that has had to wait for failed or recovering owners.
+	HasLackedQuorum bool
 	// UsedSlot is where the member's session has a lease.
 	UsedSlot Slot
 	// HasLeft tells the end of a keeper of blobs from a failure of its link.
