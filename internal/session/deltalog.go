@@ -31,7 +31,9 @@ type deltaLog struct {
 	phase logPhase
 	// version counts the log's entries that the primary has applied or emitted.
 	version uint64
-	entries []LogEntry
+	// replayCost is their sum by addEntry.
+	replayCost int
+	entries    []LogEntry
 	// repeatCount counts the entries of a lost proxy that the primary has yet to emit.
 	repeatCount int
 	accepted    deltaDigest
@@ -50,6 +52,17 @@ type quotaState struct {
 
 func (q quotaState) isHalfUsed() bool { return q.isSent && q.usedSize > q.size/2 }
 
+// Each login and each follower applies the whole log. Much more than replayCostLimit, which is about
+// 4,000 entries or 40,000 small writes, would outlast the hold of a handoff.
+const replayCostLimit, entryCost = 2 << 20, 512
+
+// addEntry counts no upload, which only the quota bounds.
+func (d *deltaLog) addEntry(operations []byte, payloadSize int) {
+	if d.version++; payloadSize == 0 {
+		d.replayCost += entryCost + len(operations)
+	}
+}
+
 // isCurrent reports whether the primary has the entries up to latestVersion.
 func (d *deltaLog) isCurrent(latestVersion uint64) bool {
 	return d.phase == logIdle && d.version >= latestVersion
@@ -59,7 +72,7 @@ func (d *deltaLog) isCurrent(latestVersion uint64) bool {
 func (d *deltaLog) takeEntry() (entry LogEntry, version uint64, found bool) {
 	for !found && len(d.entries) > 0 {
 		entry, d.entries[0], d.entries = d.entries[0], LogEntry{}, d.entries[1:]
-		d.version++
+		d.addEntry(entry.Operations, entry.PayloadSize)
 		if found = !entry.IsOwn; entry.IsOwn {
 			d.repeatCount++
 		}

@@ -25,6 +25,9 @@ const (
 // quotaTrigger hands off a session before its emulator has to report a full disk.
 var quotaTrigger = &rules.Trigger{Rule: rules.CauseVisitQuota, HoldTimeout: rules.DefaultHoldTimeout}
 
+// longLogTrigger holds the session for the whole replay, since a follower never catches up with a client that writes at full speed.
+var longLogTrigger = &rules.Trigger{Rule: rules.CauseVisitQuota, HoldTimeout: 15 * time.Second}
+
 var errNoDeltas = errors.New("a third-party decoy cannot apply the visit's deltas")
 
 // HandleLogEntries reports the result of Visit.ReadLog.
@@ -174,7 +177,7 @@ func (vk *visitKeeper) acceptDelta(next queuedDelta) (isAccepted bool) {
 		vk.closer.closeForVisit("a running command has written at the same time as another connection")
 		return false
 	default:
-		d.version++
+		d.addEntry(delta.Operations, len(delta.Payload))
 		d.quota.usedSize += uint64(len(delta.Operations) + len(delta.Payload))
 		vk.visit.status.QueuedSize += len(next.output.Data)
 		vk.options.Visit.AppendDelta(d.version, delta, isWrite)
@@ -188,10 +191,13 @@ func (vk *visitKeeper) acceptDelta(next queuedDelta) (isAccepted bool) {
 	return true
 }
 
-// escalateBeforeLimit hands a session off while its visit's quota and its transcript still permit that.
+// escalateBeforeLimit hands a session off while its visit's quota, its log's length and its transcript still permit that.
 func (vk *visitKeeper) escalateBeforeLimit() {
 	switch h := &vk.handoff; {
 	case !vk.options.Retention || h.isNearLimit || vk.pinCause != "":
+	case vk.log.replayCost >= replayCostLimit && vk.options.Visit.HasFreeSlot(): // The slot's copy replaces the log.
+		h.isNearLimit = true
+		vk.yieldToSlot(longLogTrigger)
 	case vk.log.quota.isHalfUsed():
 		h.isNearLimit = true
 		vk.yieldToSlot(quotaTrigger)

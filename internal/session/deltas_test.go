@@ -303,6 +303,15 @@ func TestSessionEscalatesAtHalfOfItsQuota(t *testing.T) {
 	h.expectEffects("append 2 f", "open 1 full")
 }
 
+func TestSessionEscalatesBeforeItsLogIsTooLongToReplay(t *testing.T) {
+	h := newVisitHarness(t)
+	h.machine.log.replayCost = replayCostLimit - 2*entryCost
+	h.emitWrite(0, "f")
+	h.expectEffects("append 1 f")
+	h.emitWrite(0, "f")
+	h.expectEffects("append 2 f", "open 1 full")
+}
+
 func TestUncommittedDeltasStopTheInput(t *testing.T) {
 	for remainingSize, window := range map[uint64]int{1 << 30: appendWindow, 8 << 20: 512 << 10, 100: quotaTolerance} {
 		h := newVisitHarness(t)
