@@ -32,3 +32,17 @@ func TestAcceptanceOutlastsItsNodes(t *testing.T) {
 		t.Error("a reader sees no acceptance after each node was replaced")
 	}
 }
+
+// A peer that learns of the release first has no loss left to accept.
+func TestAcceptanceIsOnEveryNodeBeforeItIsConfirmed(t *testing.T) {
+	cluster := writeOnFirstNodes(t)
+	eraseDisks(cluster.Nodes[:2]...)
+	witness := cluster.Nodes[2]
+	testenv.WaitUntil(t, "the loss is found", func() bool { return witness.RequestStatus(transport.OperationStatus).LostCount > 0 })
+	expected := witness.RequestStatus(transport.OperationAcceptLoss).AcceptanceTime
+	for _, member := range cluster.Nodes {
+		if actual := member.RequestStatus(transport.OperationStatus).AcceptanceTime; actual.IsZero() || !actual.Equal(expected) {
+			t.Errorf("%s has the acceptance time %v, expected %v", member.Name, actual, expected)
+		}
+	}
+}

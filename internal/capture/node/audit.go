@@ -78,14 +78,18 @@ func (a *auditor) observeRequest(request transport.Request) {
 	}
 }
 
-func (n *Node) acceptLoss() error {
+func (n *Node) acceptLoss(ctx context.Context) error {
 	n.auditor.updateManifest(func(manifest *store.Manifest) {
 		if manifest.Releases.ReleaseBatches(manifest.Lost) {
 			manifest.AcceptanceTime = time.Now()
 		}
 	})
 	n.auditor.requestAudit()
-	return n.saveManifest()
+	if err := n.saveManifest(); err != nil {
+		return err
+	}
+	n.sendAcceptance(ctx)
+	return nil
 }
 
 func (n *Node) saveManifest() error {

@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"decoysplice/internal/base/sleep"
@@ -62,6 +64,32 @@ func (a *auditor) mergeAcceptance(acceptanceTime time.Time) {
 			manifest.AcceptanceTime = slices.MaxFunc([]time.Time{manifest.AcceptanceTime, acceptanceTime}, time.Time.Compare)
 		})
 	}
+}
+
+// sendAcceptance keeps the time from ending with this node's disk: a peer that has learned of the release
+// has no loss left to accept. A peer that does not answer gets the time when it catches up.
+func (n *Node) sendAcceptance(ctx context.Context) {
+	request := transport.Request{Operation: transport.OperationRelease, AcceptanceTime: n.auditor.getAcceptanceTime()}
+	if request.AcceptanceTime.IsZero() {
+		return
+	}
+	var requests sync.WaitGroup
+	for _, peer := range n.listPeers() {
+		requests.Go(func() {
+			if _, err := transport.RequestStatus(ctx, n.clientTLS, peer, request); err != nil {
+				slog.Warn("a capture node has not received the acceptance of a loss", "peer", peer.Name, "error", err)
+			}
+		})
+	}
+	requests.Wait()
+}
+
+func (n *Node) saveAcceptance(acceptanceTime time.Time) error {
+	if acceptanceTime.IsZero() {
+		return nil
+	}
+	n.auditor.mergeAcceptance(acceptanceTime)
+	return n.saveManifest()
 }
 
 func (n *Node) addReleaseChange(index int, batches record.BatchSet) error {

@@ -106,7 +106,7 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 			return errors.New("some batches are on none of the capture nodes that the node can reach")
 		}
 	case transport.OperationRelease:
-		if err := n.addReleaseChange(int(request.ChangeIndex), request.Batches); err != nil {
+		if err := errors.Join(n.saveAcceptance(request.AcceptanceTime), n.addReleaseChange(int(request.ChangeIndex), request.Batches)); err != nil {
 			return err
 		}
 		request.Batches = record.BatchSet{}
@@ -117,7 +117,7 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 			return err
 		}
 	case transport.OperationAcceptLoss:
-		if err := n.acceptLoss(); err != nil {
+		if err := n.acceptLoss(ctx); err != nil {
 			return err
 		}
 	case transport.OperationRetire:

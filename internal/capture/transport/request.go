@@ -88,6 +88,8 @@ type Request struct {
 	Batches record.BatchSet `json:"batches,omitzero"`
 	// ChangeIndex applies to OperationRelease, and is the element of a record.ReleaseHistory that has Batches.
 	ChangeIndex uint16 `json:"change_index,omitempty"`
+	// AcceptanceTime applies to OperationRelease, and is as in Status.
+	AcceptanceTime time.Time `json:"acceptance_time,omitzero"`
 	// Segments applies to OperationAdopt.
 	Segments []segment.Location `json:"segments,omitempty"`
 	// AcceptsPages lets the node split its Status, as in Status.HasMore.
