@@ -66,9 +66,11 @@ demo: build
 	@scripts/demo
 
 test: test-simulator test-unit test-lab test-timing
+	@echo "Skipped $$(wc -l <bin/test/skipped.txt) tests for unmet requirements; bin/test/skipped.txt lists them."
 
 test-requirements: guest
 	scripts/install-packages test
+	install -D -m 644 /dev/null bin/test/skipped.txt
 	go run -trimpath ./cmd/decoysplice image
 	-npm ci --prefix test/e2e/testdata --silent
 
@@ -119,6 +121,7 @@ lint: guest
 	shellcheck .ci/run scripts/* deploy/debian/postinst
 	shellcheck --shell=bash --severity=warning --exclude=SC2164 $$(git ls-files '*.sh')
 	pyflakes3 $$(git ls-files '*.py')
+	mypy --cache-dir=bin/mypy --disallow-untyped-defs --disable-error-code=import tools/promises
 
 # Runs every fuzz target for FUZZ_TIME.
 FUZZ_TIME ?= 10m

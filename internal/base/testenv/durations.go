@@ -53,9 +53,14 @@ func getExpectedDuration(t testing.TB) time.Duration {
 
 // recordDuration exists because the durations that go test prints include the wait for admission.
 func recordDuration(t testing.TB, duration time.Duration) {
-	file, err := os.OpenFile(filepath.Join(GetOutputDirectory(t), "durations.txt"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	appendOutputLine(t, "durations.txt", fmt.Sprintf("%.0f %s", duration.Seconds(), GetQualifiedName(t)))
+}
+
+// appendOutputLine appends line to the file bin/test/NAME, which all test processes share.
+func appendOutputLine(t testing.TB, name, line string) {
+	file, err := os.OpenFile(filepath.Join(GetOutputDirectory(t), name), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	RequireNoError(t, err)
 	defer file.Close()
-	_, err = fmt.Fprintf(file, "%.0f %s\n", duration.Seconds(), GetQualifiedName(t))
+	_, err = fmt.Fprintln(file, line)
 	RequireNoError(t, err)
 }

@@ -9,7 +9,11 @@ import (
 	"time"
 )
 
-// Require skips or fails the test with reason unless satisfied is true.
+// HangTimeout bounds work that takes seconds of CPU time, so that a hang fails with its output.
+// The race detector and a saturated machine together make such work a hundred times slower.
+const HangTimeout = 10 * time.Minute
+
+// Require skips or fails the test with reason unless satisfied is true. `make test` counts the skips.
 func Require(t testing.TB, satisfied bool, reason string) {
 	t.Helper()
 	switch {
@@ -17,6 +21,7 @@ func Require(t testing.TB, satisfied bool, reason string) {
 	case os.Getenv("CI") == "true":
 		t.Fatal(reason)
 	default:
+		appendOutputLine(t, "skipped.txt", GetQualifiedName(t)+": "+reason)
 		t.Skip(reason)
 	}
 }
