@@ -174,7 +174,7 @@ func logIn(t *testing.T, running *labtest.Lab, source netip.Addr) *ssh.Client {
 		conn, err = dialer.Dial("tcp", netip.AddrPortFrom(service.Address, service.Port).String())
 		return err
 	}))
-	testenv.RequireNoError(t, conn.SetDeadline(time.Now().Add(5*time.Minute)))
+	testenv.RequireNoError(t, conn.SetDeadline(time.Now().Add(testenv.HangTimeout)))
 	transport, channels, requests, err := ssh.NewClientConn(conn, "lab", &ssh.ClientConfig{
 		User: service.User, Auth: []ssh.AuthMethod{ssh.Password(service.Password)}, HostKeyCallback: ssh.InsecureIgnoreHostKey(),
 	})

@@ -113,11 +113,16 @@ func TestStoppingProxyGivesItsSessionsAway(t *testing.T) {
 
 func TestStoppingProxyLeavesItsSessionsToADrainedStandby(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, "smtp", lab.Options{})
-	clients := c.startSilentClients(1)
-	c.RunCLI(t, "drain", "proxy-2", "--wait")
-	c.stopFirstProxy()
-	requireReplies(t, clients)
+	for name, stop := range map[string]func(*cluster){"with the log": (*cluster).stopFirstProxy, "without the log": (*cluster).stopFirstProxyWithoutLog} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, "smtp", lab.Options{})
+			clients := c.startSilentClients(1)
+			c.RunCLI(t, "drain", "proxy-2", "--wait")
+			stop(c)
+			requireReplies(t, clients)
+		})
+	}
 }
 
 // The standby is stopping too, but still receives commits.

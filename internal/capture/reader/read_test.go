@@ -62,6 +62,30 @@ func TestReadSortsDeduplicatesAndReportsGaps(t *testing.T) {
 	}
 }
 
+func TestVoidRecordIsACopyOnlyOfItsRepetition(t *testing.T) {
+	repetition := record.Record{Sequence: 1, Epoch: 1, Time: time.Unix(5, 0), Type: record.Wire, Payload: []byte("input")}
+	for _, test := range []struct {
+		void          record.Record
+		expectedCount int
+	}{
+		{record.Record{Sequence: 1, Time: repetition.Time, Type: record.Wire, Payload: repetition.Payload}, 2},
+		{record.Record{Sequence: 1, Time: time.Unix(4, 0), Type: record.Wire, Payload: []byte("other")}, 1},
+		{record.Record{Sequence: 1, Time: repetition.Time, Type: record.Output, Payload: repetition.Payload}, 1},
+		{record.Record{Sequence: 2, Time: repetition.Time, Type: record.Wire, Payload: repetition.Payload}, 1},
+	} {
+		random := rand.New(rand.NewPCG(1, 1))
+		log := NewOffline([]config.Capture{writeNode(t, "a", random, []record.Record{test.void}), writeNode(t, "b", random, []record.Record{repetition})})
+		var actual []string
+		err := log.Read(t.Context(), record.Filter{}, func(entry Entry) error {
+			actual = append(actual, fmt.Sprintf("%s of epoch %d on %d nodes", entry.Payload, entry.Epoch, len(entry.Copies)))
+			return nil
+		})
+		if expected := []string{fmt.Sprintf("input of epoch 1 on %d nodes", test.expectedCount)}; err != nil || !slices.Equal(actual, expected) {
+			t.Errorf("beside %+v, the entries are %q with the error %v, expected %q", test.void, actual, err, expected)
+		}
+	}
+}
+
 func TestReadIsIncompleteWithoutTwoMachines(t *testing.T) {
 	present := writeNode(t, "a", rand.New(rand.NewPCG(1, 1)), []record.Record{{Sequence: 1, Type: record.Wire}})
 	buildAbsentNode := func(machine string) config.Capture {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
@@ -65,6 +66,7 @@ func (s *flowSwitch) claimFlows(_ context.Context, caller string, claims []Claim
 	if err != nil {
 		return nil, err
 	}
+	defer failpoint.Reach("before-claim-reply")
 	return s.applyClaims(peer{proxy.Address.Addr()}.getMark(), claims)
 }
 

@@ -137,6 +137,9 @@ func readRequests(t *testing.T, current protocol.Adapter, stream []byte, seed ui
 	var inputs []protocol.Message
 	for _, input := range (protocoltest.StreamParser{Adapter: current}).ReadMessages(t, stream, seed) {
 		if last := len(inputs) - 1; last >= 0 && inputs[last].Has(protocol.Submit) && input.Has(protocol.Continue) {
+			if !strings.HasSuffix(string(inputs[last].Data), "\r") || !slices.Contains([]string{"\n", "\x00"}, string(input.Data)) {
+				t.Fatalf("%q continues the submitted request %q, expected only LF or NUL after CR", input.Data, inputs[last].Data)
+			}
 			inputs[last].Data = slices.Concat(inputs[last].Data, input.Data)
 		} else {
 			inputs = append(inputs, input)

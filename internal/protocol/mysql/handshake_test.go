@@ -26,7 +26,7 @@ func encodeResponse(user, response string, extra Capabilities) []byte {
 }
 
 func openDatabase(t *testing.T, address, password, parameters string) *sql.DB {
-	database, err := sql.Open("mysql", fmt.Sprintf("%s:%s@tcp(%s)/%s?readTimeout=1m&%s", sqltest.User, password, address, sqltest.Database, parameters))
+	database, err := sql.Open("mysql", fmt.Sprintf("%s:%s@tcp(%s)/%s?readTimeout=%s&%s", sqltest.User, password, address, sqltest.Database, testenv.HangTimeout, parameters))
 	testenv.RequireNoError(t, err)
 	t.Cleanup(func() { database.Close() })
 	return database

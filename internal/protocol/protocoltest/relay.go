@@ -13,9 +13,6 @@ import (
 	"decoysplice/internal/protocol"
 )
 
-// timeout bounds a client's run, so that a hang fails with its output.
-const timeout = time.Minute
-
 // Opener opens a session on a decoy.
 type Opener = func(protocol.Binding) (protocol.Conn, error)
 
@@ -50,7 +47,7 @@ func NewOpener(adapter protocol.Adapter, network, address string) Opener {
 		if err != nil {
 			return nil, err
 		}
-		if err := socket.SetDeadline(time.Now().Add(timeout)); err != nil {
+		if err := socket.SetDeadline(time.Now().Add(testenv.HangTimeout)); err != nil {
 			return nil, err
 		}
 		return adapter.Connect(context.Background(), socket, protocol.Server{Binding: binding})
@@ -105,7 +102,7 @@ func SendAll(t testing.TB, address string, request []byte) []byte {
 	}
 	defer socket.Close()
 	_, writeErr := socket.Write(request)
-	if err := errors.Join(writeErr, socket.(*net.TCPConn).CloseWrite(), socket.SetDeadline(time.Now().Add(timeout))); err != nil {
+	if err := errors.Join(writeErr, socket.(*net.TCPConn).CloseWrite(), socket.SetDeadline(time.Now().Add(testenv.HangTimeout))); err != nil {
 		t.Fatal(err)
 	}
 	reply, err := io.ReadAll(socket)
@@ -118,7 +115,7 @@ func SendAll(t testing.TB, address string, request []byte) []byte {
 // RunClient requires program, runs it and returns its stdout and stderr.
 func RunClient(t testing.TB, program string, arguments ...string) string {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	ctx, cancel := context.WithTimeout(t.Context(), testenv.HangTimeout)
 	defer cancel()
 	output, err := exec.CommandContext(ctx, testenv.RequireProgram(t, program), arguments...).CombinedOutput()
 	if err != nil {

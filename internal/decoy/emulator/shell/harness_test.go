@@ -82,7 +82,7 @@ func newBinding(user string) protocol.Binding {
 
 func openClient(t testing.TB, open learn.Opener, binding protocol.Binding) *probe.Client {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	ctx, cancel := context.WithTimeout(context.Background(), testenv.HangTimeout)
 	t.Cleanup(cancel)
 	client, err := probe.Open(ctx, open, binding)
 	testenv.RequireNoError(t, err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 
 	"decoysplice/internal/decoy/emulator/shell/probe"
 	"decoysplice/internal/decoy/emulator/shell/sftpserver"
@@ -121,7 +122,13 @@ func uploadFile(client *probe.Client, path string, blockCount int) []byte {
 	return digest.Sum(nil)
 }
 
+// Virtual time keeps a slow machine from reaching the kernel's runTimeLimit.
 func TestUploadsBeyondTheMemoryLimitKeepSizeAndDigest(t *testing.T) {
+	getFixture(t)
+	synctest.Test(t, checkUploadsBeyondTheMemoryLimit)
+}
+
+func checkUploadsBeyondTheMemoryLimit(t *testing.T) {
 	const sessionCount, blockCount, heapLimit = 12, 1526, 300 << 20 // 50 MB each
 	var client *probe.Client
 	for range sessionCount {

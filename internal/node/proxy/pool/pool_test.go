@@ -1,11 +1,13 @@
 package pool
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"
@@ -158,6 +160,19 @@ func TestFollowerReachesASlotWhoseDecoyWouldNotBeSelected(t *testing.T) {
 	})
 	if actual := readSlotID(t, openLease(t, p, request)); actual != expected {
 		t.Errorf("the follower is in slot %s, expected %s", actual, expected)
+	}
+}
+
+// A login cancels the open once its visit has another slot.
+func TestOpenInSlotWaitsForASilentSlotUntilItIsCanceled(t *testing.T) {
+	request := newRequest(protocol.Full)
+	request.Slot = visit.Slot{Decoy: "full-0", SessionID: "departed"} // A fakeHost never lists its slots.
+	p := startCluster(t, 1).startPool(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer time.AfterFunc(200*time.Millisecond, cancel).Stop() // any time will do
+	_, err := p.OpenInSlot(ctx, request)
+	if ctx.Err() == nil || err == nil || errors.Is(err, ErrSlotUnreachable) || errors.Is(err, visit.ErrSlotGone) {
+		t.Errorf("OpenInSlot returned %v while its context had the error %v, expected no verdict on the slot after the cancellation", err, ctx.Err())
 	}
 }
 

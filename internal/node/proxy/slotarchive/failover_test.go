@@ -112,11 +112,13 @@ func TestSuccessorWithoutTheHandoffUndoesItsArchive(t *testing.T) {
 func TestLoginWaitsForASilentSlotByWhatASwitchWouldLose(t *testing.T) {
 	for _, test := range []struct {
 		hasConnection, hasFailedServer bool
+		isConnectionLeaving            bool
 		silence                        time.Duration
 		isKept                         bool
 	}{
 		{silence: 2 * time.Second},
 		{hasConnection: true, silence: 4 * time.Second, isKept: true},
+		{hasConnection: true, isConnectionLeaving: true, silence: 4 * time.Second},
 		{hasConnection: true, silence: 6 * time.Second},
 		{hasFailedServer: true, silence: 14 * time.Second, isKept: true},
 		{hasFailedServer: true, silence: 16 * time.Second},
@@ -132,6 +134,9 @@ func TestLoginWaitsForASilentSlotByWhatASwitchWouldLose(t *testing.T) {
 			v.expectCopy(copyBound)
 			v.update(func() { v.hasFailedServer = test.hasFailedServer })
 			v.setPaused(name.Decoy, true)
+			if test.isConnectionLeaving {
+				time.AfterFunc(2*time.Second, member.Leave)
+			}
 			time.AfterFunc(test.silence, func() { v.setPaused(name.Decoy, false) })
 			testenv.RequireNoError(v.t, v.runConnection())
 			if after := v.readState().Slot; (after == name) != test.isKept {

@@ -67,7 +67,7 @@ func OpenPair(t testing.TB, name string, codec protocol.Codec, openEmulator, ope
 // reply passes verification. It returns the emulator's reply.
 func (p *Pair) ExpectMatch(inputs ...protocol.Message) []protocol.Message {
 	p.t.Helper()
-	exchange := verify.Exchange{Expected: RunExchange(p.t, p.emulator, inputs...), LagUncertainty: timeout}
+	exchange := verify.Exchange{Expected: RunExchange(p.t, p.emulator, inputs...), LagUncertainty: time.Minute}
 	for _, input := range inputs {
 		exchange.Command += input.Command
 	}
@@ -179,7 +179,7 @@ func sendHandshake(t testing.TB, address string, request []byte) []byte {
 	socket, err := net.Dial("tcp", address)
 	testenv.RequireNoError(t, err)
 	defer socket.Close()
-	testenv.RequireNoError(t, socket.SetDeadline(time.Now().Add(timeout)))
+	testenv.RequireNoError(t, socket.SetDeadline(time.Now().Add(testenv.HangTimeout)))
 	_, err = socket.Write(request)
 	testenv.RequireNoError(t, err)
 	_ = socket.(*net.TCPConn).CloseWrite() // It fails after a reset.

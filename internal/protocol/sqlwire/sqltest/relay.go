@@ -12,14 +12,12 @@ import (
 	"sync"
 	"time"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/protocoltest"
 )
-
-// timeout bounds a connection, so that a missing reply fails its test.
-const timeout = time.Minute
 
 var getCertificate = sync.OnceValues(func() (*tls.Certificate, error) {
 	key, err := rsa.GenerateKey(rand.Reader, 2048)
@@ -74,7 +72,7 @@ func NewOpener(adapter protocol.Adapter, address string) protocoltest.Opener {
 		if err != nil {
 			return nil, err
 		}
-		return socket, socket.SetDeadline(time.Now().Add(timeout))
+		return socket, socket.SetDeadline(time.Now().Add(testenv.HangTimeout))
 	}
 	return func(binding protocol.Binding) (protocol.Conn, error) {
 		socket, err := dial(context.Background())

@@ -30,7 +30,7 @@ func compareClients(t *testing.T, script, expectedPattern string) {
 	t.Parallel()
 	var outputs []string
 	for _, host := range []string{stockServers.sshdHost, stockServers.adapterHost} {
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), testenv.HangTimeout)
 		command := exec.CommandContext(ctx, "bash", "-c", scriptPrologue+script)
 		command.Dir, command.Env, command.WaitDelay = t.TempDir(), []string{"PATH=/usr/bin:/bin", "HOME=/root", "host=" + host}, time.Second
 		output, err := command.CombinedOutput()
