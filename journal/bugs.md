@@ -35,16 +35,12 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | Bug | Title | Also |
 |---|---|---|
 | [accepted-loss-mark](bugs/accepted-loss-mark.md) | replacing the capture machines removes the mark of an accepted loss |  |
-| [access-1](bugs/access-1.md) | erased controllers accept a revoked operator until a node polls |  |
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
 | [cell-drain](bugs/cell-drain.md) | a cell that is cut off keeps confirming writes after its drain |  |
 | [connectors-9](bugs/connectors-9.md) | a local `psql` rejects the password of the latest login if that was on an emulator |  |
-| [core-3](bugs/core-3.md) | an `escalate: true` giveaway is sent if it spans two reads |  |
-| [core-4](bugs/core-4.md) | a stale conntrack entry resets a later connection with the same ports |  |
 | [core-7](bugs/core-7.md) | a cell whose capture nodes are silent keeps its shards for over 3 s |  |
 | [failover-times-2](bugs/failover-times-2.md) | the loss of a slot changes file times |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
-| [harmless-inputs](bugs/harmless-inputs.md) | harmless inputs prevent or delay the handoffs of a third-party visit |  |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
 | [journal-8](bugs/journal-8.md) | a hung server is not detected |  |
 | [journal-28](bugs/journal-28.md) | some state passes between visits |  |
@@ -55,13 +51,13 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [journal-63](bugs/journal-63.md) | `stat` shows a replay's change and birth times |  |
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
 | [overload-1](bugs/overload-1.md) | an admitted upload hangs on an overloaded machine |  |
+| [peak-4](bugs/peak-4.md) | full hosts get very different numbers of visits |  |
+| [peak-7](bugs/peak-7.md) | votes with too few decoys let a giveaway through |  |
 | [quota-1](bugs/quota-1.md) | concurrent uploads pass their source's bound |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
-| [second-cluster](bugs/second-cluster.md) | an erased first controller with its original file founds a second cluster, which misses revocations and drains |  |
 | [services-1](bugs/services-1.md) | the start of a database shows in `ps` |  |
 | [slot-start-1](bugs/slot-start-1.md) | handoffs time out while the kernel's network lock is contended |  |
 | [spec-19](bugs/spec-19.md) | the overlay cannot rename a directory of the image |  |
-| [paused-handshake](bugs/paused-handshake.md) | a connection without a login waits for its paused proxy |  |
 
 ## No promise broken, or no fix possible
 
@@ -82,8 +78,10 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 
 | Bug | Title | Also |
 |---|---|---|
+| [access-1](bugs/access-1.md) | erased controllers accept a revoked operator until a node polls |  |
 | [access-2](bugs/access-2.md) | a revocation leaves a proxy's link to its local agent open |  |
 | [access-3](bugs/access-3.md) | proxies with different identity secrets go undetected |  |
+| [added-owner](bugs/added-owner.md) | a failure just after `config apply` stopped logins for `return_ttl` |  |
 | [added-protocol](bugs/added-protocol.md) | an agent rejects the host of a newly added generic protocol |  |
 | [admin-1](bugs/admin-1.md) | a `config apply` that only added something gave visits an empty database |  |
 | [admin-2](bugs/admin-2.md) | `config apply` removed both copies of visits' files |  |
@@ -95,6 +93,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [admin-9](bugs/admin-9.md) | one machine was a majority of a visit's owners |  |
 | [admin-10](bugs/admin-10.md) | `drain CELL --wait` returned while the cell's agents served sessions and owned visits |  |
 | [admin-11](bugs/admin-11.md) | an owner without a store voted from memory |  |
+| [admission-blind](bugs/admission-blind.md) | admission missed a saturated cheap host, and a saturated set of CPUs |  |
 | [analysis-1](bugs/analysis-1.md) | a webhook's outage stopped every other export |  |
 | [analysis-2](bugs/analysis-2.md) | a former owner's void records were exported and indexed (also takeover-13) | takeover-13 |
 | [analysis-4](bugs/analysis-4.md) | a resumed SFTP upload was saved out of order |  |
@@ -214,19 +213,29 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [connectors-10](bugs/connectors-10.md) | two voters of a session write on one third-party server |  |
 | [connectors-11](bugs/connectors-11.md) | further voters replay a session's writes on third-party servers that already have them |  |
 | [console-1](bugs/console-1.md) | the overview understated handoff stalls |  |
-| [console-10](bugs/console-10.md) | live pages go stale without saying so |  |
-| [console-11](bugs/console-11.md) | an abort group's example opens an earlier abort |  |
-| [console-12](bugs/console-12.md) | a failed escalation takes 10 s and names no cause |  |
-| [console-13](bugs/console-13.md) | an outdated link signs out the other tabs |  |
-| [console-14](bugs/console-14.md) | a long stall, a rejected user and a result's later pages are unreadable |  |
 | [console-2](bugs/console-2.md) | a dead switch process was shown as a certain outage |  |
 | [console-3](bugs/console-3.md) | an escalation leaves no trace |  |
 | [console-6](bugs/console-6.md) | mistakes in a console address were not named |  |
 | [console-7](bugs/console-7.md) | a trigger's programs include those of the replayed login |  |
 | [console-8](bugs/console-8.md) | `scp -O a.txt HOST:/tmp/b.txt` is shown as `/tmp/b.txt/a.txt` |  |
 | [console-9](bugs/console-9.md) | "Uploaded files" lists files that programs wrote |  |
+| [console-10](bugs/console-10.md) | live pages go stale without saying so |  |
+| [console-11](bugs/console-11.md) | an abort group's example opens an earlier abort |  |
+| [console-12](bugs/console-12.md) | a failed escalation takes 10 s and names no cause |  |
+| [console-13](bugs/console-13.md) | an outdated link signs out the other tabs |  |
+| [console-14](bugs/console-14.md) | a long stall, a rejected user and a result's later pages are unreadable |  |
+| [console-15](bugs/console-15.md) | the console trimmed values in which white space counts |  |
+| [console-16](bugs/console-16.md) | payloads and campaigns had no second page |  |
+| [console-17](bugs/console-17.md) | a filter on a hash listed all files of its sessions |  |
+| [console-19](bugs/console-19.md) | the first page called an unknown list empty |  |
+| [console-20](bugs/console-20.md) | a campaign's links dropped the filters |  |
+| [console-22](bugs/console-22.md) | an old list had no sign of its age |  |
+| [console-23](bugs/console-23.md) | a misspelt protocol in an exclusion selected every session |  |
+| [console-24](bugs/console-24.md) | the way back from a backtest's example lost the results |  |
 | [core-1](bugs/core-1.md) | a cell that loses its decoys of one protocol fails that protocol for all its shards |  |
 | [core-2](bugs/core-2.md) | a spliced client never gets a pending reply after its switch is lost |  |
+| [core-3](bugs/core-3.md) | an `escalate: true` giveaway is sent if it spans two reads |  |
+| [core-4](bugs/core-4.md) | a stale conntrack entry resets a later connection with the same ports |  |
 | [core-5](bugs/core-5.md) | a reply is dropped or silently truncated 10 s after the client's half-close |  |
 | [core-6](bugs/core-6.md) | busy spliced sessions are evicted as idle |  |
 | [core-8](bugs/core-8.md) | `visit_owner_recovering` stays 1 on every agent of a cell |  |
@@ -239,52 +248,6 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [credits-7](bugs/credits-7.md) | psycopg's pipeline hangs over TLS |  |
 | [disk-health](bugs/disk-health.md) | `health` missed failed disks, and a failed cache of the settings stayed old |  |
 | [drain-download-1](bugs/drain-download-1.md) | a stalled download ended after a drain had moved it |  |
-| [fleet-1](bugs/fleet-1.md) | some terminal types prevent every handoff |  |
-| [fleet-2](bugs/fleet-2.md) | removing log files in a shell took PostgreSQL down |  |
-| [fleet-3](bugs/fleet-3.md) | an attempt at the sinkhole's connection limit has no event |  |
-| [fleet-4](bugs/fleet-4.md) | the egress of a forward that escalates is hidden as a replay's |  |
-| [fleet-5](bugs/fleet-5.md) | a long line that arrives in pieces prevents the handoff |  |
-| [former-retention](bugs/former-retention.md) | a capture node with unusable credentials applies a removed retention |  |
-| [large-slot](bugs/large-slot.md) | an evicted slot was destroyed although its host had space for it |  |
-| [late-archive](bugs/late-archive.md) | a departed visit had no archive after 11 s |  |
-| [limits-2](bugs/limits-2.md) | a database's slot with a nearly full disk got an archive that no host could restore |  |
-| [limits-3](bugs/limits-3.md) | four slow snapshots stopped all archives of their host |  |
-| [limits-4](bugs/limits-4.md) | load removed every standby |  |
-| [limits-6](bugs/limits-6.md) | a snapshot crashed a PostgreSQL with a full disk, and logins were told that their password was wrong |  |
-| [limits-8](bugs/limits-8.md) | archives took the space that owners reserve for small visits |  |
-| [login-1](bugs/login-1.md) | `passwd` and `su` rejected the persona's passwords |  |
-| [login-loss](bugs/login-loss.md) | a session is reset just after its login was confirmed |  |
-| [outside-2](bugs/outside-2.md) | a traced program ran during a snapshot, and the archive lacked confirmed files |  |
-| [outside-3](bugs/outside-3.md) | after five quick failures, systemd never started the agent again |  |
-| [outside-4](bugs/outside-4.md) | the indexer's CPU and I/O weights applied only against other indexers |  |
-| [outside-5](bugs/outside-5.md) | a slot's sinkhole misses two ways to send a DNS query |  |
-| [outside-6](bugs/outside-6.md) | the sinkhole loses the URL of some requests |  |
-| [owner-disks](bugs/owner-disks.md) | a visit started over when most of its owners lost their disks |  |
-| [recording-limits](bugs/recording-limits.md) | files past 128 in a second vanish without a count |  |
-| [removed-slot](bugs/removed-slot.md) | an outdated owner blocked every login of a visit |  |
-| [repeat-1](bugs/repeat-1.md) | a takeover could hide acknowledged bytes |  |
-| [report-on-stop](bugs/report-on-stop.md) | an orderly stop loses the last reports of files |  |
-| [rs-2](bugs/rs-2.md) | naming `su` logged a write of `/etc/shadow`, and changed its time |  |
-| [rs-4](bugs/rs-4.md) | a client whose segments were fragmented could not log in |  |
-| [rs-5](bugs/rs-5.md) | a window change beside typed keys prevents the handoff |  |
-| [rs-6](bugs/rs-6.md) | the first logins of a new deployment waited for up to 4 s |  |
-| [rv-1](bugs/rv-1.md) | a pause of a host replaced a working database by an archive in which it stayed down |  |
-| [rv-2](bugs/rv-2.md) | a snapshot prolonged `pg_sleep` |  |
-| [rv-3](bugs/rv-3.md) | beside an idle connection, a login waited 30 s for a lost host |  |
-| [rv-4](bugs/rv-4.md) | after the owners' disks had been full, a departed visit waited up to a minute for its archive |  |
-| [saved-servers-1](bugs/saved-servers-1.md) | a removed program emptied tables at a restore, and a hanging server prevented the restore |  |
-| [saved-servers-2](bugs/saved-servers-2.md) | the timeout of a snapshot, or of its connection to a database, destroyed the slot |  |
-| [single-agent-1](bugs/single-agent-1.md) | an erased single agent passes for a new deployment |  |
-| [store-1](bugs/store-1.md) | a visit that had damaged its database never got an archive |  |
-| [store-3](bugs/store-3.md) | a damaged suspended slot hid its visit's current archive |  |
-| [store-5](bugs/store-5.md) | archives ignored the bounds of storage |  |
-| [store-6](bugs/store-6.md) | writes through an SSH tunnel were rolled back |  |
-| [store-7](bugs/store-7.md) | writes that resembled reads were rolled back |  |
-| [store-8](bugs/store-8.md) | an idle reader prevented its visit's archive |  |
-| [store-9](bugs/store-9.md) | an idle session that wrongly counted as replayable had no archive |  |
-| [store-10](bugs/store-10.md) | a full host that crashed during a database login never served again |  |
-| [successor-death](bugs/successor-death.md) | a session whose successor died at once has no end |  |
-| [reservation-1](bugs/reservation-1.md) | a login waits 10 s for a connection of a killed proxy |  |
 | [drivers-1](bugs/drivers-1.md) | an upload on stdin is named after the command's first redirection |  |
 | [drivers-2](bugs/drivers-2.md) | a handoff changes the node and clock sequence of MariaDB's `uuid()` |  |
 | [drivers-3](bugs/drivers-3.md) | `backend_start` is the time of the replay, not of the login |  |
@@ -320,8 +283,15 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [fin-during-write](bugs/fin-during-write.md) | a FIN during a reply drops pipelined SFTP writes |  |
 | [final-1](bugs/final-1.md) | a follower keeps the early time of a close that late records have moved |  |
 | [fins-1](bugs/fins-1.md) | an upload on stdin is misnamed after `set -e;`, or by `cp /dev/stdin` |  |
+| [fleet-1](bugs/fleet-1.md) | some terminal types prevent every handoff |  |
+| [fleet-2](bugs/fleet-2.md) | removing log files in a shell took PostgreSQL down |  |
+| [fleet-3](bugs/fleet-3.md) | an attempt at the sinkhole's connection limit has no event |  |
+| [fleet-4](bugs/fleet-4.md) | the egress of a forward that escalates is hidden as a replay's |  |
+| [fleet-5](bugs/fleet-5.md) | a long line that arrives in pieces prevents the handoff |  |
+| [fleet-7](bugs/fleet-7.md) | a slot's mount table lists the CPU counts of other visits |  |
 | [follow-1](bugs/follow-1.md) | a connection follows its visit to another decoy than its slot's |  |
 | [follower-retraction](bugs/follower-retraction.md) | a follower kept events that a takeover or handoff voided later |  |
+| [former-retention](bugs/former-retention.md) | a capture node with unusable credentials applies a removed retention |  |
 | [fuzz-1](bugs/fuzz-1.md) | an export of files left a temporary file with keystrokes |  |
 | [guards-1](bugs/guards-1.md) | an upload on stdin vanished if its command mentioned sftp-server or scp |  |
 | [guards-2](bugs/guards-2.md) | stdin through a terminal was altered and truncated |  |
@@ -350,6 +320,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [handoff-19](bugs/handoff-19.md) | with `--real`, a counter is translated as a PID |  |
 | [handoff-20](bugs/handoff-20.md) | two plain scp transfers prevent every handoff |  |
 | [handoff-21](bugs/handoff-21.md) | the body of a refused here-document runs as commands |  |
+| [harmless-inputs](bugs/harmless-inputs.md) | harmless inputs prevent or delay the handoffs of a third-party visit |  |
 | [header-check](bugs/header-check.md) | the header check rejected three kinds of correct segment |  |
 | [histfile-1](bugs/histfile-1.md) | Up across two equal saved lines prevented every handoff |  |
 | [histfile-3](bugs/histfile-3.md) | Up, Ctrl-U and Down prevented every handoff |  |
@@ -370,41 +341,41 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [index-version-4](bugs/index-version-4.md) | an upgrade left the index of version 4 behind |  |
 | [interrupts-1](bugs/interrupts-1.md) | a copy sent Ctrl-C before a slow command's `cd` |  |
 | [interrupts-2](bugs/interrupts-2.md) | a replay sends Ctrl-C too early, or misses a loop | interrupts-3 |
-| [journal-4](bugs/journal-4.md) | confirmed writes can fail to reach any slot |  |
-| [journal-26](bugs/journal-26.md) | kernel buffers exceed a slot's memory limit |  |
 | [journal-3](bugs/journal-3.md) | two acknowledged writes of a split visit raced |  |
+| [journal-4](bugs/journal-4.md) | confirmed writes can fail to reach any slot |  |
 | [journal-5](bugs/journal-5.md) | a lost slot is replayed into other state |  |
-| [journal-33](bugs/journal-33.md) | a handoff changes an access time |  |
-| [journal-51](bugs/journal-51.md) | analysts' results can be wrong or incomplete |  |
-| [journal-55](bugs/journal-55.md) | blind spots of the checker |  |
 | [journal-6](bugs/journal-6.md) | one partition closes a session |  |
+| [journal-7](bugs/journal-7.md) | a paused proxy's sessions stall for 30 s |  |
+| [journal-9](bugs/journal-9.md) | sessions stall for 30 s when a full host is paused or loses power |  |
 | [journal-10](bugs/journal-10.md) | clients that had changed proxy hung instead of being reset |  |
 | [journal-11](bugs/journal-11.md) | one refusal prevents every later handoff |  |
 | [journal-12](bugs/journal-12.md) | an idle session was closed while other decoys had room |  |
 | [journal-13](bugs/journal-13.md) | a stalled proxy sends a giveaway |  |
 | [journal-15](bugs/journal-15.md) | a vote without voters sends the giveaway at once |  |
 | [journal-17](bugs/journal-17.md) | a failover closes a session after a script's volatile output or type-ahead |  |
+| [journal-18](bugs/journal-18.md) | a second silent capture machine prevents a takeover |  |
 | [journal-20](bugs/journal-20.md) | after a takeover, a session with over 1 MiB is never handed off |  |
 | [journal-21](bugs/journal-21.md) | a successor replies before lost copies are repaired |  |
 | [journal-24](bugs/journal-24.md) | QEMU can read the key of an agent that is not root |  |
 | [journal-25](bugs/journal-25.md) | a stolen controller certificate cannot be revoked |  |
+| [journal-26](bugs/journal-26.md) | kernel buffers exceed a slot's memory limit |  |
 | [journal-31](bugs/journal-31.md) | an uploaded script misses an earlier temporary directory |  |
+| [journal-33](bugs/journal-33.md) | a handoff changes an access time |  |
 | [journal-35](bugs/journal-35.md) | an unread SSH channel is truncated and killed |  |
 | [journal-36](bugs/journal-36.md) | a filtered clock prevents every handoff |  |
 | [journal-37](bugs/journal-37.md) | a script with an identifier and over 1 MiB of output is not handed off |  |
 | [journal-38](bugs/journal-38.md) | full hosts with different kernels made handoffs fail |  |
-| [journal-9](bugs/journal-9.md) | sessions stall for 30 s when a full host is paused or loses power |  |
-| [journal-7](bugs/journal-7.md) | a paused proxy's sessions stall for 30 s |  |
-| [journal-18](bugs/journal-18.md) | a second silent capture machine prevents a takeover |  |
 | [journal-40](bugs/journal-40.md) | evidence other than input can be lost |  |
 | [journal-41](bugs/journal-41.md) | a SACK block acknowledged bytes that were not logged |  |
 | [journal-42](bugs/journal-42.md) | raising a decoy's `session_limit` ended its sessions |  |
 | [journal-45](bugs/journal-45.md) | established sessions that became busy stalled others |  |
 | [journal-48](bugs/journal-48.md) | handshakes time out on a proxy that is computing its RSA keys |  |
 | [journal-50](bugs/journal-50.md) | valid actions fail or do nothing |  |
+| [journal-51](bugs/journal-51.md) | analysts' results can be wrong or incomplete |  |
 | [journal-52](bugs/journal-52.md) | root could not raise `ulimit -n` |  |
 | [journal-53](bugs/journal-53.md) | a hang fails no run of the checker |  |
 | [journal-54](bugs/journal-54.md) | the vote check leaves doubtful votes undecided |  |
+| [journal-55](bugs/journal-55.md) | blind spots of the checker |  |
 | [journal-56](bugs/journal-56.md) | the suites switch shipped defaults off |  |
 | [journal-57](bugs/journal-57.md) | tests were narrowed |  |
 | [journal-58](bugs/journal-58.md) | the generator reports a write to a closed terminal as malformed output |  |
@@ -415,10 +386,21 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [known-2](bugs/known-2.md) | departed visits were reset although slots were free |  |
 | [known-3](bugs/known-3.md) | a file gets the modification time of its replay |  |
 | [known-4](bugs/known-4.md) | a giveaway after a reply's first 10 ms is delivered | journal-14 |
+| [large-slot](bugs/large-slot.md) | an evicted slot was destroyed although its host had space for it |  |
 | [last-1](bugs/last-1.md) | a typed non-ASCII key changes a write or blocks later logins |  |
 | [last-2](bugs/last-2.md) | a here-document that is typed ahead on a dumb terminal blocks later logins |  |
+| [late-archive](bugs/late-archive.md) | a departed visit had no archive after 11 s |  |
 | [late-suspension](bugs/late-suspension.md) | the failure of an earlier suspension destroyed a slot |  |
 | [ledger-1](bugs/ledger-1.md) | a Cowrie export named a session's last proxy for all its events |  |
+| [limits-2](bugs/limits-2.md) | a database's slot with a nearly full disk got an archive that no host could restore |  |
+| [limits-3](bugs/limits-3.md) | four slow snapshots stopped all archives of their host |  |
+| [limits-4](bugs/limits-4.md) | load removed every standby |  |
+| [limits-6](bugs/limits-6.md) | a snapshot crashed a PostgreSQL with a full disk, and logins were told that their password was wrong |  |
+| [limits-7](bugs/limits-7.md) | admitted uploads got no reply for up to 35 s |  |
+| [limits-8](bugs/limits-8.md) | archives took the space that owners reserve for small visits |  |
+| [login-1](bugs/login-1.md) | `passwd` and `su` rejected the persona's passwords |  |
+| [login-loss](bugs/login-loss.md) | a session is reset just after its login was confirmed |  |
+| [login-rules](bugs/login-rules.md) | a timeout of a login's check admitted the credential |  |
 | [machineloss-1](bugs/machineloss-1.md) | a returning proxy closes the slots of sessions that were taken over |  |
 | [machines-0](bugs/machines-0.md) | with its table deleted, a stopped agent's machine reflects a decoy's bytes | journal-23 |
 | [machines-1](bugs/machines-1.md) | a bridged link is brought down only once |  |
@@ -468,8 +450,17 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [outages-4](bugs/outages-4.md) | a follower keeps an upload and a close that late records have changed |  |
 | [outdated-checkpoint-test](bugs/outdated-checkpoint-test.md) | a fault test failed when its kill came late |  |
 | [outdated-owner](bugs/outdated-owner.md) | after an agent's removal, an owner without the record was a quorum |  |
+| [outside-2](bugs/outside-2.md) | a traced program ran during a snapshot, and the archive lacked confirmed files |  |
+| [outside-3](bugs/outside-3.md) | after five quick failures, systemd never started the agent again |  |
+| [outside-4](bugs/outside-4.md) | the indexer's CPU and I/O weights applied only against other indexers |  |
+| [outside-5](bugs/outside-5.md) | a slot's sinkhole misses two ways to send a DNS query |  |
+| [outside-6](bugs/outside-6.md) | the sinkhole loses the URL of some requests |  |
+| [outside-7](bugs/outside-7.md) | Telnet ignores two options that it has negotiated |  |
+| [outside-8](bugs/outside-8.md) | `--asn` found nothing in a GeoIP2 Enterprise file |  |
+| [outside-9](bugs/outside-9.md) | an interface with ten addresses was refused with an obscure error |  |
 | [overtaken-ack](bugs/overtaken-ack.md) | the header check failed now and then on a busy machine |  |
 | [own-takeover](bugs/own-takeover.md) | a reconnection ends a leg that its own client is taking over |  |
+| [owner-disks](bugs/owner-disks.md) | a visit started over when most of its owners lost their disks |  |
 | [owners-1](bugs/owners-1.md) | two backups resume one session, each on another switch |  |
 | [owners-2](bugs/owners-2.md) | a returning switch drops sessions that have moved back |  |
 | [owners-3](bugs/owners-3.md) | live sessions are closed with `proxy_lost` |  |
@@ -478,8 +469,15 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [owners-6](bugs/owners-6.md) | sessions that a switch resets in a partial partition stay open |  |
 | [pasted-here-document](bugs/pasted-here-document.md) | a slot ran the start of an interrupted block |  |
 | [pasted-interrupt](bugs/pasted-interrupt.md) | Ctrl-C inside a paste lost the next write |  |
+| [paused-handshake](bugs/paused-handshake.md) | a connection without a login waits for its paused proxy |  |
 | [paused-input](bugs/paused-input.md) | a write that waited in a paused host had the time of the resumption |  |
+| [peak-1](bugs/peak-1.md) | the checker passed lost visits, resets and timeouts |  |
+| [peak-2](bugs/peak-2.md) | the share of handoffs within 20 ms left out the wait of the reply |  |
+| [peak-3](bugs/peak-3.md) | proxies moved sessions without an overload, and reported none |  |
+| [peak-6](bugs/peak-6.md) | the checker once saw the TCP timestamp option appear or disappear |  |
+| [peak-8](bugs/peak-8.md) | hundreds of sessions timed out in an overload |  |
 | [plainuse-1](bugs/plainuse-1.md) | a short script waited for a stalled target after every batch |  |
+| [probe-race](bugs/probe-race.md) | a suspension during the probe of a failed open deleted the slot |  |
 | [promises5-1](bugs/promises5-1.md) | during a full host's fault, SSH accepts a replaced password |  |
 | [protocols-1](bugs/protocols-1.md) | confirmed SFTP uploads are empty or swapped at the next login |  |
 | [protocols-2](bugs/protocols-2.md) | the emulator confirms changes that a slot refuses (also protocols-3) | protocols-3 |
@@ -489,10 +487,10 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [protocols-9](bugs/protocols-9.md) | a channel's close discarded unread stdin |  |
 | [protocols-10](bugs/protocols-10.md) | a failover rewrites a versioned table's history |  |
 | [protocols-12](bugs/protocols-12.md) | the SMTP emulator judged some messages differently from Postfix |  |
-| [public-3](bugs/public-3.md) | `cowrie.session.file_download` lacks `url` |  |
 | [public-1](bugs/public-1.md) | a write to /sys shows a read-only mount |  |
-| [public-4](bugs/public-4.md) | the sinkhole refused all but three ports |  |
 | [public-2](bugs/public-2.md) | a default lab shows its host's kernel |  |
+| [public-3](bugs/public-3.md) | `cowrie.session.file_download` lacks `url` |  |
+| [public-4](bugs/public-4.md) | the sinkhole refused all but three ports |  |
 | [public-5](bugs/public-5.md) | a generic reply has the decoy's link address |  |
 | [public-6](bugs/public-6.md) | eth0 has carried no packet |  |
 | [quorum-1](bugs/quorum-1.md) | a crash of the only agent gave the latest visits a fresh machine |  |
@@ -503,6 +501,10 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [reboots-1](bugs/reboots-1.md) | an agent's restart destroyed visits that its host could suspend |  |
 | [reboots-2](bugs/reboots-2.md) | a rebooted database was served without committed rows |  |
 | [recheck-1](bugs/recheck-1.md) | a drain soon after a route change reset sessions |  |
+| [record2-1](bugs/record2-1.md) | a TIME_WAIT socket on the standby prevented a takeover |  |
+| [record2-2](bugs/record2-2.md) | a client that reused its port got no reset when its proxy was lost |  |
+| [record2-3](bugs/record2-3.md) | an orderly stop of a proxy stalled writing sessions for 6 s |  |
+| [record2-4](bugs/record2-4.md) | a scan of the transcript stalled SQL sessions after each pause |  |
 | [record-1](bugs/record-1.md) | the second copy after a drain erases the visit |  |
 | [record-2](bugs/record-2.md) | the sessions of a killed external decoy closed instead of failing over |  |
 | [record-3](bugs/record-3.md) | a half-close truncates slow replies |  |
@@ -513,6 +515,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [record-8](bugs/record-8.md) | after 32 failed moves, a takeover resets idle sessions |  |
 | [record-9](bugs/record-9.md) | a throttled source's small replies waited behind its downloads |  |
 | [record-10](bugs/record-10.md) | a switch that dies during a drain costs the sessions being moved |  |
+| [recording-limits](bugs/recording-limits.md) | files past 128 in a second vanish without a count |  |
 | [recovery-1](bugs/recovery-1.md) | an index omits sessions that return from the archive |  |
 | [recovery-2](bugs/recovery-2.md) | a damaged visits.db stops its node at every start |  |
 | [recovery-3](bugs/recovery-3.md) | a proxy with a failed disk confirms uploads and loses them |  |
@@ -526,8 +529,12 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [refused-program-2](bugs/refused-program-2.md) | views keep some reports of a refused command |  |
 | [release-1](bugs/release-1.md) | a copy sent Ctrl-C one second after a command's output |  |
 | [release-2](bugs/release-2.md) | one byte of typed text made a false continuation prompt |  |
+| [removed-slot](bugs/removed-slot.md) | an outdated owner blocked every login of a visit |  |
+| [repeat-1](bugs/repeat-1.md) | a takeover could hide acknowledged bytes |  |
 | [replay-checkpoint](bugs/replay-checkpoint.md) | an idle session is reset by a takeover while its follower replays |  |
+| [report-on-stop](bugs/report-on-stop.md) | an orderly stop loses the last reports of files |  |
 | [requestlog-1](bugs/requestlog-1.md) | a log of generic requests replayed a wrong history | requestlog-2, requestlog-3, requestlog-4, requestlog-5, requestlog-6 |
+| [reservation-1](bugs/reservation-1.md) | a login waits 10 s for a connection of a killed proxy |  |
 | [restore-1](bugs/restore-1.md) | a slot without a cron job was not suspended |  |
 | [restore-2](bugs/restore-2.md) | a suspension lost or changed a database |  |
 | [restore-3](bugs/restore-3.md) | a late replay renames a file whose name has a time |  |
@@ -535,6 +542,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [restore-5](bugs/restore-5.md) | a hung database delayed its host's stop by 120 s |  |
 | [restore-6](bugs/restore-6.md) | a restored controller's change overrode a newer one |  |
 | [restore-probe](bugs/restore-probe.md) | a failed open destroys a slot that another login is restoring |  |
+| [restore-storm](bugs/restore-storm.md) | a login times out while many suspended slots are restored |  |
 | [retention-clock](bugs/retention-clock.md) | a retention that was set again deleted nothing |  |
 | [retention-copy](bugs/retention-copy.md) | raising the retention left one copy |  |
 | [retype-1](bugs/retype-1.md) | Enter inside a retyped line prevented the handoff |  |
@@ -554,7 +562,21 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [revoke-4](bugs/revoke-4.md) | a drain or `rules apply` revived expired former owners, and all logins stalled |  |
 | [revoke-5](bugs/revoke-5.md) | an export during a loss omitted uploads for good |  |
 | [revoked-release](bugs/revoked-release.md) | the loss of restored batches was not reported |  |
+| [rolling-1](bugs/rolling-1.md) | a node that was upgraded after the controllers kept the earlier owners of visits |  |
+| [rolling-2](bugs/rolling-2.md) | a drain and `config apply` ended visits that the agent did not know |  |
+| [rolling-3](bugs/rolling-3.md) | `health` never passed with a protocol that only cheap servers have |  |
+| [rs-2](bugs/rs-2.md) | naming `su` logged a write of `/etc/shadow`, and changed its time |  |
+| [rs-4](bugs/rs-4.md) | a client whose segments were fragmented could not log in |  |
+| [rs-5](bugs/rs-5.md) | a window change beside typed keys prevents the handoff |  |
+| [rs-6](bugs/rs-6.md) | the first logins of a new deployment waited for up to 4 s |  |
+| [rv-1](bugs/rv-1.md) | a pause of a host replaced a working database by an archive in which it stayed down |  |
+| [rv-2](bugs/rv-2.md) | a snapshot prolonged `pg_sleep` |  |
+| [rv-3](bugs/rv-3.md) | beside an idle connection, a login waited 30 s for a lost host |  |
+| [rv-4](bugs/rv-4.md) | after the owners' disks had been full, a departed visit waited up to a minute for its archive |  |
+| [saved-servers-1](bugs/saved-servers-1.md) | a removed program emptied tables at a restore, and a hanging server prevented the restore |  |
+| [saved-servers-2](bugs/saved-servers-2.md) | the timeout of a snapshot, or of its connection to a database, destroyed the slot |  |
 | [scp-directories](bugs/scp-directories.md) | the names of `scp -r` uploads lacked their directories |  |
+| [second-cluster](bugs/second-cluster.md) | an erased first controller with its original file founds a second cluster, which misses revocations and drains |  |
 | [services-2](bugs/services-2.md) | local clients of a database are not checked against the persona's passwords |  |
 | [services-3](bugs/services-3.md) | `systemctl` does not control the databases |  |
 | [services-4](bugs/services-4.md) | a login to a database depends on the slot's client program |  |
@@ -576,18 +598,10 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [signals-3](bugs/signals-3.md) | the replay of a held Ctrl-C exceeds the hold |  |
 | [signals-4](bugs/signals-4.md) | a retyped line loses non-ASCII text after a Tab |  |
 | [signals-5](bugs/signals-5.md) | a line of a removed history file is recalled |  |
+| [single-agent-1](bugs/single-agent-1.md) | an erased single agent passes for a new deployment |  |
 | [slow-stop](bugs/slow-stop.md) | a stopping proxy stays ready |  |
-| [spec-14](bugs/spec-14.md) | the agent's unit refuses Landlock |  |
-| [spec-15](bugs/spec-15.md) | a script guessed sshd's rules for a login | spec-16 |
 | [spec-1](bugs/spec-1.md) | a checkpoint could refer to index rows that a power loss had undone |  |
-| [spec-13](bugs/spec-13.md) | a gateway's 404 was reported as a loss |  |
-| [restore-storm](bugs/restore-storm.md) | a login times out while many suspended slots are restored |  |
-| [spec-17](bugs/spec-17.md) | a prepared XA transaction delayed a host's stop |  |
-| [spec-20](bugs/spec-20.md) | a suspension started a MariaDB replica |  |
-| [probe-race](bugs/probe-race.md) | a suspension during the probe of a failed open deleted the slot |  |
-| [spec-18](bugs/spec-18.md) | a truncated bbolt file turned saving off |  |
 | [spec-2](bugs/spec-2.md) | a reset resumes a libvirt domain from its managed save image |  |
-| [spec-21](bugs/spec-21.md) | Cowrie events lack documented fields |  |
 | [spec-4](bugs/spec-4.md) | the QEMU drop-in is overridden by the hardening drop-in |  |
 | [spec-5](bugs/spec-5.md) | objects that a lifecycle rule deleted during downtime failed reads |  |
 | [spec-6](bugs/spec-6.md) | a decoy can fill the agent's connection tracking table |  |
@@ -597,13 +611,33 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [spec-10](bugs/spec-10.md) | a power loss leaves an empty kernel in the image cache |  |
 | [spec-11](bugs/spec-11.md) | the bucket's region was not discovered without `GetBucketLocation` |  |
 | [spec-12](bugs/spec-12.md) | a power loss can remove a new identity secret |  |
+| [spec-13](bugs/spec-13.md) | a gateway's 404 was reported as a loss |  |
+| [spec-14](bugs/spec-14.md) | the agent's unit refuses Landlock |  |
+| [spec-15](bugs/spec-15.md) | a script guessed sshd's rules for a login | spec-16 |
+| [spec-17](bugs/spec-17.md) | a prepared XA transaction delayed a host's stop |  |
+| [spec-18](bugs/spec-18.md) | a truncated bbolt file turned saving off |  |
+| [spec-20](bugs/spec-20.md) | a suspension started a MariaDB replica |  |
+| [spec-21](bugs/spec-21.md) | Cowrie events lack documented fields |  |
 | [splice-late-segment](bugs/splice-late-segment.md) | input at the start of a packet splice ended the session |  |
 | [split-echo](bugs/split-echo.md) | the echo of a translated line reaches the attacker |  |
 | [spool-drain](bugs/spool-drain.md) | an agent counted as drained while only it had some events |  |
 | [spool-read](bugs/spool-read.md) | one failed read of the spool kept its events from the log |  |
 | [starvation-1](bugs/starvation-1.md) | visits that only write take the slots of escalations |  |
 | [stix-versions](bugs/stix-versions.md) | a STIX indicator's `modified` went backwards |  |
+| [stock-1](bugs/stock-1.md) | over IPv6, a forward to `localhost` or the machine's own address failed |  |
+| [stock-2](bugs/stock-2.md) | a forward to the machine's own port 25 or 23 was refused |  |
+| [stock-3](bugs/stock-3.md) | a handoff from a third-party database loses a confirmed COMMIT |  |
+| [stock-4](bugs/stock-4.md) | on a third-party decoy, writes that resemble reads are lost |  |
+| [stock-6](bugs/stock-6.md) | a visit is served by a third-party server that has restarted empty |  |
 | [stopped-switch](bugs/stopped-switch.md) | a stopped switch sent a moved flow to its former owner, which reset it |  |
+| [store-1](bugs/store-1.md) | a visit that had damaged its database never got an archive |  |
+| [store-3](bugs/store-3.md) | a damaged suspended slot hid its visit's current archive |  |
+| [store-5](bugs/store-5.md) | archives ignored the bounds of storage |  |
+| [store-6](bugs/store-6.md) | writes through an SSH tunnel were rolled back |  |
+| [store-7](bugs/store-7.md) | writes that resembled reads were rolled back |  |
+| [store-8](bugs/store-8.md) | an idle reader prevented its visit's archive |  |
+| [store-9](bugs/store-9.md) | an idle session that wrongly counted as replayable had no archive |  |
+| [store-10](bugs/store-10.md) | a full host that crashed during a database login never served again |  |
 | [stress-1](bugs/stress-1.md) | one `scp -r -t` crashes every cheap host |  |
 | [stress-2](bugs/stress-2.md) | one SQL query exhausts the memory of every cheap host |  |
 | [stress-3](bugs/stress-3.md) | a shell command exhausts memory or runs on after its session (also stress-4, handoff-22) | handoff-22, stress-4 |
@@ -612,9 +646,11 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [stress-7](bugs/stress-7.md) | yanked lines grow the log's backlog without bound |  |
 | [stress-8](bugs/stress-8.md) | a slot holds host memory through the output of the host's scripts |  |
 | [stress-9](bugs/stress-9.md) | long typed lines stop all checkpoints of a proxy |  |
+| [successor-death](bugs/successor-death.md) | a session whose successor died at once has no end |  |
+| [switch-and-proxy](bugs/switch-and-proxy.md) | a proxy that restarted before the only switch reset its sessions |  |
 | [takeover-1](bugs/takeover-1.md) | a copy of a lost transcript replaces the visit's slot | history-2, visits-15 |
 | [takeover-2](bugs/takeover-2.md) | a switch that returns from a partition ends healthy sessions |  |
-| [takeover-3](bugs/takeover-3.md) | a partitioned former owner rolled a visit back |  |
+| [takeover-3](bugs/takeover-3.md) | a client hangs if the successor dies before its claim |  |
 | [takeover-4](bugs/takeover-4.md) | a handed-off session that was taken over has no failover |  |
 | [takeover-5](bugs/takeover-5.md) | after the loss of a switch, clients that wait for output hang |  |
 | [takeover-6](bugs/takeover-6.md) | after a takeover, a cheap session missed another connection's write and erased it | history-5, visits-9 |
@@ -625,7 +661,6 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [takeover-12](bugs/takeover-12.md) | a packet-spliced session never gets the server's FIN |  |
 | [takeover-14](bugs/takeover-14.md) | an upload is truncated if its follower is replaced |  |
 | [takeover-15](bugs/takeover-15.md) | with two switches a flow gets two owners, and answered commands leave the log |  |
-| [takeover-3](bugs/takeover-3.md) | a client hangs if the successor dies before its claim |  |
 | [terminals-1](bugs/terminals-1.md) | the recall of a pasted block lost a confirmed write |  |
 | [terminals-2](bugs/terminals-2.md) | Backspace over a multibyte character changed a stored file |  |
 | [terminals-3](bugs/terminals-3.md) | a refused command that was typed ahead again lost the visit's writes |  |
@@ -653,19 +688,27 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [trace-6](bugs/trace-6.md) | owners confirmed writes that they could not store |  |
 | [trace-8](bugs/trace-8.md) | a client that left during a command had no archive for 11 s |  |
 | [trace-9](bugs/trace-9.md) | a proxy that failed during a snapshot blocked the archive for 12 s |  |
+| [trace-10](bugs/trace-10.md) | the former primary of a controller's session is reported as diverged |  |
 | [trace-11](bugs/trace-11.md) | a 2 s pause of an agent closed an idle connection |  |
 | [transfers-1](bugs/transfers-1.md) | pipelined SFTP writes before an EOF or a FIN apply only partly |  |
 | [transfers-2](bugs/transfers-2.md) | `rmdir .` in SFTP succeeds, and the visit is lost |  |
 | [triage-1](bugs/triage-1.md) | a script is not recorded if it is overwritten within a second |  |
+| [triage-6](bugs/triage-6.md) | a backtest missed escalations that the recorded rules had hidden |  |
+| [triage-9](bugs/triage-9.md) | the webhook cut a command without a mark |  |
+| [triage-10](bugs/triage-10.md) | a restarted webhook posted nothing while a cell was silent |  |
+| [triage-12](bugs/triage-12.md) | a session of a silent cell was reported as absent |  |
+| [triage-13](bugs/triage-13.md) | a bundle had no warning although the log had lost a part of its visit |  |
 | [unbounded-work](bugs/unbounded-work.md) | rekeys and a deep `cp -r` were not charged to their client |  |
 | [unconfirmed-clock](bugs/unconfirmed-clock.md) | a capture node without cached settings deleted its retention clock |  |
 | [unknown-line](bugs/unknown-line.md) | after keys for a running command, a slot can run another line |  |
 | [unknown-retention](bugs/unknown-retention.md) | a retention raised with an upgrade left one copy |  |
 | [unlinked-fences](bugs/unlinked-fences.md) | with more than eight capture nodes, an added node hid a fence |  |
+| [unread-output](bugs/unread-output.md) | clients that read nothing could exhaust a proxy's memory |  |
 | [upgrade-1](bugs/upgrade-1.md) | a full host ignored a raised `return_ttl` for existing visits |  |
 | [upgrade-2](bugs/upgrade-2.md) | STIX identifiers changed with `--since` |  |
 | [upgrade-3](bugs/upgrade-3.md) | `drain AGENT --wait` ignored the visits of a restarting host |  |
 | [upgrade-4](bugs/upgrade-4.md) | an upgrade that gave the persona variety locked visits out |  |
+| [variety-1](bugs/variety-1.md) | an emulator reported its own accounts as the attacker's writes |  |
 | [verdicts-1](bugs/verdicts-1.md) | a refusal hides a file that an earlier command wrote |  |
 | [views-2](bugs/views-2.md) | a report of a handoff's loser hides a write just after the handoff |  |
 | [visits-1](bugs/visits-1.md) | writes after a refused input are dropped | clients-17, history-3 |
@@ -675,7 +718,6 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [visits-5](bugs/visits-5.md) | a slow transcript never reaches a slot | history-12 |
 | [visits-8](bugs/visits-8.md) | processes are killed in a slot that uses 100 MB |  |
 | [visits-12](bugs/visits-12.md) | a lock on `/proc/uptime` is shared by all visits of a host |  |
-| [variety-1](bugs/variety-1.md) | an emulator reported its own accounts as the attacker's writes |  |
 | [visits-13](bugs/visits-13.md) | a visit's slot expired under an open connection | takeover-7 |
 | [visits-14](bugs/visits-14.md) | an earlier connection's account and login record were missing |  |
 | [visits-16](bugs/visits-16.md) | a copy sends Ctrl-C too early |  |
