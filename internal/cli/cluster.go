@@ -96,7 +96,8 @@ func (c *clusterClient) listUnusedOwners(ctx context.Context, previous *config.D
 	return names
 }
 
-// checkRemovedCaptures refuses to remove a running capture node of previous together with one that may have the other copies.
+// checkRemovedCaptures refuses to remove a running capture node of previous together with one that may have the other
+// copies, or without a retirement: a recent change may have removed that other one.
 func (c *clusterClient) checkRemovedCaptures(ctx context.Context, previous *config.Deployment) error {
 	client := transport.NewStatusClient(ctx, c.credentials.ClientConfig(pki.RoleCapture))
 	for _, cellName := range previous.ListCells() {
@@ -107,20 +108,20 @@ func (c *clusterClient) checkRemovedCaptures(ctx context.Context, previous *conf
 			}
 		}
 		// The controllers check the removal of a whole cell.
-		if len(removed) < replica.CopyCount || len(previous.ListCells()) > 1 && len(removed) == len(previous.SelectCell(cellName).Captures) {
+		if len(removed) == 0 || len(previous.ListCells()) > 1 && len(removed) == len(previous.SelectCell(cellName).Captures) {
 			continue
 		}
-		machines, runningNames := map[string]bool{}, []string{}
+		machines, runningNames, lacksRetirement := map[string]bool{}, []string{}, false
 		for _, reply := range client.CollectStatuses(removed, record.BatchSet{}) {
 			hasRecords := reply.Err == nil && !reply.Drained && reply.BatchCount > 0
 			if hasRecords {
-				runningNames = append(runningNames, reply.Node.Name)
+				runningNames, lacksRetirement = append(runningNames, reply.Node.Name), lacksRetirement || !reply.Retiring
 			}
 			if hasRecords || reply.Err != nil {
 				machines[reply.Node.Machine] = true
 			}
 		}
-		if len(machines) >= replica.CopyCount && len(runningNames) > 0 {
+		if lacksRetirement || len(machines) >= replica.CopyCount && len(runningNames) > 0 {
 			return fmt.Errorf("the capture nodes %q would be removed, and may have the last copy of a record: run `capture retire` on each first, or stop them to give up their records", runningNames)
 		}
 	}

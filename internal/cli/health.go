@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,7 +15,11 @@ import (
 	"decoysplice/internal/cluster/monitor"
 )
 
-const maxConcurrentHealthChecks = 64
+const (
+	maxConcurrentHealthChecks = 64
+	// linkVersionGauge is absent from the releases up to 5e986ed4.
+	linkVersionGauge = "link_version"
+)
 
 func newHealthCommand() *cobra.Command {
 	command := &cobra.Command{Use: "health [NODE...]", Short: "Check that the named nodes, or all, are ready, and say why not", Args: cobra.ArbitraryArgs}
@@ -26,17 +31,23 @@ func newHealthCommand() *cobra.Command {
 			return err
 		}
 		deadline, failures := time.Now().Add(*timeout), make([]error, len(clients))
-		certificates := make([]*x509.Certificate, len(clients))
+		certificates, versions := make([]*x509.Certificate, len(clients)), make([]float64, len(clients))
 		var checks errgroup.Group
 		checks.SetLimit(maxConcurrentHealthChecks)
 		for index, client := range clients {
 			checks.Go(func() error {
 				certificates[index], failures[index] = client.waitUntilReady(command.Context(), deadline)
+				if failures[index] == nil && len(clients) > 1 {
+					versions[index], failures[index] = client.readLinkVersion(command.Context())
+				}
 				return nil
 			})
 		}
 		_ = checks.Wait() // No goroutine returns an error.
 		for index, client := range clients {
+			if failures[index] == nil && versions[index] < slices.Max(versions) {
+				failures[index] = fmt.Errorf("node %q runs an earlier release than others, which cannot run beside it: restart it with their build", client.node.Name)
+			}
 			if failures[index] == nil {
 				_, failures[index] = fmt.Fprintln(command.OutOrStdout(), client.node.Name, "is ready")
 			}
@@ -56,4 +67,13 @@ func (c monitorClient) waitUntilReady(ctx context.Context, deadline time.Time) (
 			return certificate, err
 		}
 	}
+}
+
+// readLinkVersion returns 0 for a release without linkVersionGauge.
+func (c monitorClient) readLinkVersion(ctx context.Context) (float64, error) {
+	metrics, err := c.fetchPath(ctx, "/metrics", 0)
+	if err != nil {
+		return 0, err
+	}
+	return monitor.SumGauge(metrics, linkVersionGauge)
 }

@@ -14,6 +14,7 @@ import (
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/link"
 )
 
 // roleProcess is what the process of every role starts from.
@@ -91,7 +92,9 @@ func loadRoleProcess(configPath, name string, role pki.Role) (roleProcess, error
 	if err != nil {
 		return roleProcess{}, err
 	}
-	return roleProcess{deployment: deployment, node: node, credentials: credentials, monitor: monitor.New()}, os.MkdirAll(node.Directory, 0o700)
+	nodeMonitor := monitor.New()
+	nodeMonitor.AddGauge(linkVersionGauge, "Version of the link protocol. Nodes that differ in it must not run together.", func() float64 { return link.Version })
+	return roleProcess{deployment: deployment, node: node, credentials: credentials, monitor: nodeMonitor}, os.MkdirAll(node.Directory, 0o700)
 }
 
 func loadRoleCredentials(deployment *config.Deployment, name string, role pki.Role) (*pki.Credentials, error) {

@@ -92,4 +92,11 @@ func TestSessionsShowReadsFromTheArchive(t *testing.T) {
 	if actual := running.RunCLI(t, "sessions", "show", sessionID); !bytes.Equal(actual, expected) {
 		t.Errorf("with the corrected credentials, the session is:\n%s\nexpected:\n%s", actual, expected)
 	}
+
+	testenv.RequireNoError(t, os.WriteFile(deployment.Path, deployment.Source, 0o600))
+	running.RunCLI(t, "config", "apply")
+	testenv.WaitUntil(t, "health names the archive that was removed", func() bool {
+		output, err := exec.Command(running.Binary, "health", "--dir", running.Directory).CombinedOutput()
+		return err != nil && bytes.Contains(output, []byte("only in the archive"))
+	})
 }

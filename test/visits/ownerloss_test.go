@@ -47,6 +47,9 @@ func TestConfigApplyKeepsTheLastCopyOfTheLog(t *testing.T) {
 
 	testenv.RequireNoError(t, errors.Join(c.Restart("capture-3"), c.Restart("capture-4")))
 	c.RunCLI(t, "capture", "retire", "capture-1")
+	output, _ = c.tryChange(t, removeHolders)
+	expectContains(t, output, `"capture-2"] would be removed`)
+	c.RunCLI(t, "capture", "retire", "capture-2")
 	c.applyChange(t, removeHolders)
 	v.waitForExportedText("echo content", 1)
 }

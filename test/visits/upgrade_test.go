@@ -210,6 +210,10 @@ func TestVisitsOfTheReleaseMoveIfTheControllersAreUpgradedFirst(t *testing.T) {
 	testenv.WaitUntil(t, "the release's nodes have the upgraded settings", func() bool {
 		return min(readVersion("switch-1"), readVersion("proxy-1"), readVersion("proxy-2"), readVersion("agent-1")) > firstVersion
 	})
+	output, err := exec.Command(binary, "health", "--wait", "1m", "controller-1", "switch-1", "--dir", c.Directory).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), `"switch-1" runs an earlier release`) {
+		t.Errorf("health of two releases gives %q and the error %v", output, err)
+	}
 	restartNodes(false)
 	c.RunCLI(t, "health", "--wait", "2m")
 	c.newVisitor(t, "ssh").expectOnce("echo kept > /tmp/f", "")

@@ -30,6 +30,6 @@ func (n *Node) RegisterMetrics(m *monitor.Monitor) {
 		if status := n.getStatus(); !status.CaughtUp {
 			return fmt.Errorf("the node is %s: %s", status.DescribeState(), n.describeCatchUp())
 		}
-		return n.store.CheckWritable(record.Bulk)
+		return errors.Join(n.store.CheckArchive(), n.store.CheckWritable(record.Bulk))
 	})
 }

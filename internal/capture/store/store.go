@@ -286,6 +286,16 @@ func (s *Store) SelectEvicted(batches record.BatchSet) record.BatchSet {
 	return batches.Intersect(s.evicted)
 }
 
+// CheckArchive returns an error while the policy has no archive, but some batches are only there.
+func (s *Store) CheckArchive() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if policy := s.policy.Load(); policy != nil && policy.Archive == nil && !s.evicted.IsEmpty() {
+		return fmt.Errorf("%d batches are only in the archive, which storage.archive no longer names", s.evicted.Len())
+	}
+	return nil
+}
+
 // TakeAddedBatches returns the batches recovered, adopted or synced since the last call.
 func (s *Store) TakeAddedBatches() record.BatchSet {
 	s.mutex.Lock()
