@@ -47,6 +47,8 @@ type OpenRequest struct {
 	Transfer Transfer `json:"transfer,omitempty"`
 	// Ticket is that of the ArchiveJob on which SlotConfirmArchive or SlotFailArchive reports.
 	Ticket uint64 `json:"ticket,omitempty"`
+	// MinSpace accompanies SlotFailArchive if the owners have refused the snapshot. It is for ArchiveJob.MinSpace.
+	MinSpace uint64 `json:"min_space,omitempty"`
 	// AccountQuery asks that slot for one message, a JSON protocol.StoredAccount.
 	AccountQuery *protocol.AccountQuery `json:"account_query,omitempty"`
 	// HasWrites is set if Slot has a visit's writes.

@@ -50,6 +50,8 @@ type ArchiveJob struct {
 	HasLease bool `json:"has_lease,omitempty"`
 	// IsRefresh also replaces the archive of a clean visit.
 	IsRefresh bool `json:"refresh,omitempty"`
+	// MinSpace is the owners' space for the visit below which the job takes no snapshot, since a recent one did not fit.
+	MinSpace uint64 `json:"min_space,omitempty"`
 }
 
 // GenerationConn is implemented by a session that knows the RetainedSlot.Generation of its slot.

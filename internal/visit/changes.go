@@ -219,6 +219,7 @@ func (m *Member) AppendChanges(ctx context.Context, used Slot, sequence uint64, 
 		case joined.Changes.Source.Sequence < sequence:
 			return ErrChangeMissing
 		case joined == committed:
+			m.UseSlot(used)
 			return nil
 		}
 		m.proposeInSlot(used, func(current *State) {

@@ -2,7 +2,7 @@ package visit
 
 import "slices"
 
-// UseSlot tells the owners that the session has a lease in used. SetSlot, SetDirtySlot and MarkDirty imply it.
+// UseSlot tells the owners that the session has a lease in used. Each change that names a slot of the session implies it.
 func (m *Member) UseSlot(used Slot) { m.update(func() { m.usedSlot = used }) }
 
 // proposeInSlot is UseSlot and propose in one request.

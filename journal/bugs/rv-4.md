@@ -8,5 +8,5 @@ State: fixed
 - **Fix:** if the owners report no space, the proxy first offers them an archive of one byte. If they refuse that, it takes no snapshot and reports nothing, so the agent repeats the job each second. The schedule is unchanged: each failed snapshot still doubles the delay.
 - **Rejected:** a lower limit of the delay, which would freeze an oversized slot more often. Skipping the snapshot whenever `RemainingBytes` is 0: that value is for deltas, so a visit whose log fills its quota would never get the archive that frees it.
 - **Cost:** while the owners are full, each departed visit without an archive costs a read of its record and up to two refused writes every second, instead of ever rarer snapshots. That was not measured at scale.
-- **What remains:** owners that have some space, but less than the snapshot needs, still cause the backoff, so the archive follows the return of their space by up to a minute.
-- **Test:** `TestArchiveFollowsTheReturnOfTheOwnersSpace`, which without the fix counts 14 snapshots and finds the visit dirty. `TestOversizedSlotIsFrozenRarely`, `TestOneFullOwnerDelaysNoArchive` and `TestArchiveReplacesALogThatLeavesNoSpaceForDeltas` guard what must not change. `TestKnownIssueOfABackoffThatOutlastsAShortageOfSpace` shows what remains.
+- **Fix for owners with too little space:** they still cause the backoff of snapshots, but not of jobs. The failure's report has twice their space plus 1 MiB, the jobs go on each second with that minimum, and one that finds it takes a snapshot at once. An oversized slot therefore costs a read of its record each second. Space that suffices, but has not doubled, is still used up to a minute late.
+- **Test:** `TestArchiveFollowsTheReturnOfTheOwnersSpace`, which without the fix counts 14 snapshots and finds the visit dirty. `TestOversizedSlotIsFrozenRarely`, `TestOneFullOwnerDelaysNoArchive` and `TestArchiveReplacesALogThatLeavesNoSpaceForDeltas` guard what must not change. `TestArchiveFollowsTheEndOfAShortageOfSpace` covers too little space.

@@ -72,7 +72,7 @@ func (l *leaseTable) recordArchiveResultLocked(target *slot, request link.OpenRe
 	if request.SlotAction == link.SlotConfirmArchive {
 		target.archive.RecordConfirmation(time.Now(), request.Ticket, target.state != slotIdle)
 	} else {
-		target.archive.RecordFailure(time.Now(), request.Ticket)
+		target.archive.RecordFailure(time.Now(), request.Ticket, request.MinSpace)
 	}
 	l.scheduleArchiveLocked(target)
 }

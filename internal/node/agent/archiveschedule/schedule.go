@@ -26,6 +26,9 @@ type Schedule struct {
 	// ticket counts the uses of the slot. refreshTicket is that of the latest end of a session, or 0 once a later job is confirmed.
 	ticket, refreshTicket      uint64
 	failureDelay, recheckDelay time.Duration
+	// Until retryTime, jobs have minSpace.
+	retryTime time.Time
+	minSpace  uint64
 }
 
 // GetDueTime returns the time for the next call of TakeJob.
@@ -36,7 +39,7 @@ func (s *Schedule) IsConfirmed() bool { return s.recheckDelay > 0 }
 
 // RecordUse voids the confirmations of earlier jobs. It never postpones a job.
 func (s *Schedule) RecordUse(now time.Time) {
-	s.ticket, s.recheckDelay = s.ticket+1, 0
+	s.ticket, s.recheckDelay, s.minSpace = s.ticket+1, 0, 0
 	if latest := now.Add(link.ArchiveDelay); s.dueTime.IsZero() || s.dueTime.After(latest) {
 		s.dueTime = latest
 	}
@@ -56,12 +59,15 @@ func (s *Schedule) TakeJob(now time.Time, hasLease bool) (job link.ArchiveJob, i
 	if s.dueTime = now.Add(unansweredInterval); hasLease {
 		s.dueTime = now.Add(link.SessionIdleTime)
 	}
-	return link.ArchiveJob{Ticket: s.ticket, HasLease: hasLease, IsRefresh: s.refreshTicket > 0}, true
+	if !now.Before(s.retryTime) {
+		s.minSpace = 0
+	}
+	return link.ArchiveJob{Ticket: s.ticket, HasLease: hasLease, IsRefresh: s.refreshTicket > 0, MinSpace: s.minSpace}, true
 }
 
 // RecordConfirmation follows a proxy's report that the visit was clean after the job with ticket had begun.
 func (s *Schedule) RecordConfirmation(now time.Time, ticket uint64, hasLease bool) {
-	if s.failureDelay = 0; ticket >= s.refreshTicket {
+	if s.failureDelay, s.minSpace = 0, 0; ticket >= s.refreshTicket {
 		s.refreshTicket = 0
 	}
 	if ticket == s.ticket && !hasLease {
@@ -71,10 +77,15 @@ func (s *Schedule) RecordConfirmation(now time.Time, ticket uint64, hasLease boo
 	}
 }
 
-// RecordFailure follows a proxy's report that a snapshot could not be taken or stored.
-func (s *Schedule) RecordFailure(now time.Time, ticket uint64) {
-	if ticket == s.ticket {
-		s.failureDelay = min(max(2*s.failureDelay, unansweredInterval), maxFailureDelay)
-		s.dueTime = now.Add(s.failureDelay)
+// RecordFailure follows a proxy's report that a snapshot could not be taken or stored. If that
+// was for lack of space, the jobs go on during the delay, and take a snapshot only with minSpace.
+func (s *Schedule) RecordFailure(now time.Time, ticket, minSpace uint64) {
+	if ticket != s.ticket {
+		return
+	}
+	s.failureDelay = min(max(2*s.failureDelay, unansweredInterval), maxFailureDelay)
+	s.retryTime, s.minSpace = now.Add(s.failureDelay), minSpace
+	if s.dueTime = s.retryTime; minSpace > 0 {
+		s.dueTime = now.Add(unansweredInterval)
 	}
 }

@@ -29,7 +29,7 @@ func (p *Pool) OpenSnapshot(ctx context.Context, job link.ArchiveJob, minGenerat
 
 // ReportArchive tells the slot's agent the result of job. A report may be lost.
 func (p *Pool) ReportArchive(ctx context.Context, job link.ArchiveJob, result link.SlotAction) {
-	if leg, err := p.openForJob(ctx, job, link.OpenRequest{SlotAction: result, Ticket: job.Ticket}); err == nil {
+	if leg, err := p.openForJob(ctx, job, link.OpenRequest{SlotAction: result, Ticket: job.Ticket, MinSpace: job.MinSpace}); err == nil {
 		leg.Close()
 	}
 }

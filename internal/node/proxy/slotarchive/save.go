@@ -82,7 +82,11 @@ func (a *Archiver) runJob(job link.ArchiveJob) {
 	member := a.visits.Observe(job.Key)
 	defer member.Leave()
 	basis, isNeeded, err := a.readBasis(member, job)
+	remainingBytes := member.GetStatus().RemainingBytes
 	if err == nil && isNeeded {
+		if remainingBytes < job.MinSpace {
+			return
+		}
 		err = a.probeOwners(member)
 	}
 	if err != nil {
@@ -96,7 +100,9 @@ func (a *Archiver) runJob(job link.ArchiveJob) {
 			return
 		case err != nil:
 			a.logFailure(job, err)
-			result = link.SlotFailArchive
+			if result, job.MinSpace = link.SlotFailArchive, 0; errors.Is(err, visit.ErrFull) {
+				job.MinSpace = 2*remainingBytes + compactionSize // So space that returns slowly causes few snapshots.
+			}
 		}
 	}
 	ctx, cancel := context.WithTimeout(a.ctx, requestTimeout)

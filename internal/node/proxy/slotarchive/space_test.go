@@ -84,17 +84,16 @@ func TestArchiveReplacesALogThatLeavesNoSpaceForDeltas(t *testing.T) {
 	})
 }
 
-// Owners that have some space refuse a snapshot as they do an oversized one, which is what remains of rv-4.
-func TestKnownIssueOfABackoffThatOutlastsAShortageOfSpace(t *testing.T) {
+func TestArchiveFollowsTheEndOfAShortageOfSpace(t *testing.T) {
 	runModel(t, 0, func(v *visitModel) {
+		v.fallBack()
 		name := v.readState().Slot
 		v.setLimits(config.VisitStorage{VisitMiB: 64, SourceMiB: 64, NodeMiB: 1}, ownerNames...)
 		v.update(func() { v.hosts[name.Decoy].slots[name].writes = make([]int, 600_000) })
-		time.Sleep(70 * time.Second)
-		v.setLimits(config.DefaultVisitStorage, ownerNames...)
-		if count := v.countSnapshotsDuring(15 * time.Second); count > 0 {
-			v.t.Errorf("%d snapshots were taken within 15 s, expected the known delay", count)
+		if time.Sleep(70 * time.Second); !v.readState().IsDirty() {
+			v.t.Error("the snapshot has fitted")
 		}
-		v.expectCopy(45 * time.Second)
+		v.setLimits(config.DefaultVisitStorage, ownerNames...)
+		v.expectCopy(2 * time.Second)
 	})
 }

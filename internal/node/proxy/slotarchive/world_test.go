@@ -249,7 +249,7 @@ func (w *world) ReportArchive(_ context.Context, job link.ArchiveJob, result lin
 		case result == link.SlotConfirmArchive:
 			slot.schedule.RecordConfirmation(time.Now(), job.Ticket, slot.leaseCount > 0)
 		default:
-			slot.schedule.RecordFailure(time.Now(), job.Ticket)
+			slot.schedule.RecordFailure(time.Now(), job.Ticket, job.MinSpace)
 		}
 	})
 }
