@@ -167,8 +167,9 @@ func TestRecordsOfABusyDatabaseHaveEachCommittedRow(t *testing.T) {
 	}
 }
 
-// Each case confirms a row that is in no file. Records continue once a snapshot has it, and the cause is gone.
-func TestRecordsFailForRowsThatAreInNoFile(t *testing.T) {
+// Each case confirms a row that is in no file, and so has one copy until the next snapshot.
+// Records continue once a snapshot has it, and the cause is gone.
+func TestKnownIssueOfRowsThatNoRecordHolds(t *testing.T) {
 	t.Parallel()
 	machines := map[string]*Machine{}
 	for _, c := range []struct{ protocolName, statements, reversal string }{
@@ -176,7 +177,8 @@ func TestRecordsFailForRowsThatAreInNoFile(t *testing.T) {
 		{"postgres", "BEGIN; SET LOCAL synchronous_commit = off; INSERT INTO t VALUES (0); COMMIT", "SET synchronous_commit = on"},
 		{"mysql", "CREATE TABLE v ENGINE=MEMORY SELECT 1", "DROP TABLE v"},
 		{"mysql", "CREATE TABLE v (a int) ENGINE=MEMORY PARTITION BY HASH (a) PARTITIONS 2; INSERT INTO v VALUES (1)", "ALTER TABLE v ENGINE=InnoDB"},
-		{"mysql", "CREATE TABLE v (a int) ENGINE=Aria TRANSACTIONAL=0; LOCK TABLES v WRITE; INSERT INTO v VALUES (1)", "UNLOCK TABLES; DROP TABLE v"},
+		{"mysql", "CREATE TABLE sys.v (a int) ENGINE=Aria TRANSACTIONAL=0; LOCK TABLES sys.v WRITE; INSERT INTO sys.v VALUES (1)", "UNLOCK TABLES; DROP TABLE sys.v"},
+		{"mysql", "CREATE TABLE mysql.v (a int) ENGINE=MyISAM; LOCK TABLES mysql.v WRITE; INSERT INTO mysql.v VALUES (1)", "UNLOCK TABLES; DROP TABLE mysql.v"},
 		{"mysql", "SET GLOBAL innodb_flush_log_at_trx_commit = 0; INSERT INTO t VALUES (0)", "SET GLOBAL innodb_flush_log_at_trx_commit = 2"},
 	} {
 		if machines[c.protocolName] == nil {
@@ -196,6 +198,16 @@ func TestRecordsFailForRowsThatAreInNoFile(t *testing.T) {
 		expectMatch(t, database.queryRestoredSlot(database.machine, "SELECT sum(v + 1) FROM t"), "^"+expected+"$")
 		database.slot.Close()
 	}
+}
+
+// A record sees only the present value of the setting. MariaDB then loses the row as it would in a power loss.
+func TestKnownIssueOfAnAsynchronousCommitWhoseSettingIsUndoneAtOnce(t *testing.T) {
+	t.Parallel()
+	database := startRecordedDatabase(t, startMachine(t, newDatabaseOptions(t, "mysql")), "mysql")
+	database.runStatements("CREATE TABLE t (v int)", "SET GLOBAL innodb_flush_log_at_timeout = 2700")
+	database.runStatements(`BEGIN NOT ATOMIC SET GLOBAL innodb_flush_log_at_trx_commit = 0; INSERT INTO t VALUES (1); SET GLOBAL innodb_flush_log_at_trx_commit = 1; END`)
+	database.takeRecord()
+	expectMatch(t, database.queryRestoredSlot(database.machine, "SELECT count(*) FROM t"), "^0$")
 }
 
 func TestRecordsHaveTheDatabasesBesideAShell(t *testing.T) {

@@ -44,6 +44,14 @@ func TestDatabaseThatWasNotFlushedStaysDownUntilTheVisitStartsIt(t *testing.T) {
 	v.expectReply(mysql.Name, "first", "SELECT * FROM t", "22")
 }
 
+// The thread of INSERT DELAYED keeps its table open for minutes after its client has left.
+func TestSnapshotHasTheRowsOfADelayedInsert(t *testing.T) {
+	v := startServerVisit(t, mysql.Name)
+	v.expectReply(mysql.Name, "first", "CREATE TABLE t (v int) ENGINE=MyISAM; CREATE TABLE m (v int) ENGINE=MEMORY; INSERT DELAYED t VALUES (11); INSERT DELAYED m VALUES (22)", "")
+	v.moveSlot()
+	v.expectReply(mysql.Name, "first", "SELECT t.v + m.v FROM t, m", "33")
+}
+
 func TestSnapshotBesideASessionHasUnloggedRows(t *testing.T) {
 	v := startServerVisit(t, postgres.Name)
 	v.expectReply(postgres.Name, "first", `CREATE SCHEMA "a'%s"; CREATE TABLE logged (v int);

@@ -110,9 +110,10 @@ func (mariaDBDialect) setPassword(session *sqlSession, _ protocol.Binding, user,
 // flush closes each table without a log, which is marked as crashed while it is open. Closing a sequence would drop its cache.
 // InnoDB ignores FLUSH while its commits are asynchronous. An open transaction keeps a table that it has used from being
 // closed, but MyISAM writes its files whenever a statement or LOCK TABLES ends.
+// The thread of INSERT DELAYED holds a lock while it is idle. It writes its rows before it ends, and the next such statement starts another.
 func (mariaDBDialect) flush(session *sqlSession) error {
-	const codeLockTimeout = "1205"
-	openTable, err := session.runQuery(`SET lock_wait_timeout = 0, @open_table = '';
+	const codeLockTimeout, codeUnknownThread = "1205", "1094"
+	openTable, err := session.runQuery(`SET lock_wait_timeout = 0, @open_table = '', @wait_count = 0;
 		IF @@innodb_flush_log_at_trx_commit = 0 THEN
 			SET GLOBAL innodb_flush_log_at_trx_commit = 1;
 			FLUSH LOCAL ENGINE LOGS;
@@ -120,6 +121,15 @@ func (mariaDBDialect) flush(session *sqlSession) error {
 		ELSE
 			FLUSH LOCAL ENGINE LOGS;
 		END IF;
+		WHILE @wait_count < 400 AND EXISTS (SELECT * FROM information_schema.PROCESSLIST WHERE command LIKE 'Delayed_insert') DO
+			FOR p IN (SELECT id FROM information_schema.PROCESSLIST WHERE command LIKE 'Delayed_insert' AND state = 'Waiting for INSERT') DO
+				BEGIN
+					DECLARE CONTINUE HANDLER FOR ` + codeUnknownThread + ` DO 0;
+					KILL p.id;
+				END;
+			END FOR;
+			SET @wait_count = @wait_count + 1 + SLEEP(0.005);
+		END WHILE;
 		FOR d IN (SELECT schema_name FROM information_schema.SCHEMATA WHERE schema_name NOT IN ('information_schema', 'performance_schema', 'mysql', 'sys')) DO
 			FOR t IN (SELECT table_name, engine FROM information_schema.TABLES WHERE table_schema = d.schema_name AND table_type = 'BASE TABLE' AND engine NOT IN ('InnoDB', 'MEMORY')) DO
 				BEGIN

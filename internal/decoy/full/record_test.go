@@ -136,7 +136,7 @@ func drawFileOperation(random *rand.Rand) string {
 		"head -c 5000 /dev/urandom | dd of=$a conv=notrunc oflag=seek_bytes seek=$((n * 9))", "dd if=/dev/zero of=$a conv=notrunc bs=$n count=1",
 		"chmod $((n % 8))755 $a", "chown -h daemon $a", "[[ -f $a ]] && chattr +a $a", "chattr -a $a", "touch -h -d @$n $a", "cp -aT $a $b", mappedWrite + " $a", mappedWrite + " $a",
 		"touch -r $a /tmp/time && echo x | dd of=$a conv=notrunc && touch -r /tmp/time $a",
-		"rm /usr/share/base-files/motd", "rm -r /usr/share/base-files && mkdir /usr/share/base-files", "echo $n >>/usr/share/base-files/profile",
+		mappedWrite + " /usr/share/base-files/dot.bashrc", "rm /usr/share/base-files/motd", "rm -r /usr/share/base-files && mkdir /usr/share/base-files", "echo $n >>/usr/share/base-files/profile",
 	}
 	// Nothing opens a FIFO, which would block, or writes through a link.
 	return fmt.Sprintf("a=%s b=%s n=%d; if [[ -p $a || -L $a ]]; then mv -T $a $b; else %s; fi &>/dev/null\n",
@@ -206,13 +206,15 @@ func TestRecordsHaveWritesThatKeepTheChangeTime(t *testing.T) {
 		{throughMapping, scanMode{0, false}}, {throughMapping, scanMode{0, true}},
 	} {
 		shell := c.mode.startShell(t, machine)
-		shell.startPython(`file, pages = os.open("/tmp/f", os.O_RDWR | os.O_CREAT), None; os.write(file, b"x" * 8)`, c.program)
-		for index := range 30 {
-			if shell.runPythonStep(); shell.takeRecord() == 0 {
-				t.Fatalf("%v: the write %d has no record", c, index)
+		for _, path := range []string{"/tmp/f", "/dev/shm/f", "/etc/services"} { // The overlay shows the last with its inode number in the image.
+			shell.startPython(`file, pages = os.open("`+path+`", os.O_RDWR | os.O_CREAT), None; os.write(file, b"x" * 8)`, c.program)
+			for index := range 30 {
+				if shell.runPythonStep(); shell.takeRecord() == 0 {
+					t.Fatalf("%v: the write %d to %s has no record", c, index, path)
+				}
 			}
 		}
-		expectMatch(t, shell.runOnRestoredSlot("cat /tmp/f"), "^ +29$")
+		expectMatch(t, shell.runOnRestoredSlot("head -qc 8 /tmp/f /dev/shm/f /etc/services"), "^( +29){3}$")
 	}
 }
 
@@ -331,6 +333,17 @@ func TestRecordsResumeAfterTheSnapshotOfTooLargeAChange(t *testing.T) {
 	shell.runCommand("head -c 9M /dev/urandom >/tmp/large")
 	takeSnapshot(t, shell.slot)
 	shell.expectFailure("budget")
+}
+
+// Such a slot's writes have one copy until its next snapshot.
+func TestKnownIssueOfALargeRestoredSlotWithoutABase(t *testing.T) {
+	t.Parallel()
+	shell := startRecordedShell(t, startMachine(t, Options{}), 0)
+	for range 2 {
+		shell.runCommand("head -c 5M /dev/urandom >>/tmp/large")
+		shell.takeRecord()
+	}
+	(&recordLog{t: t, slot: shell.restoreSlot(shell.machine, shell.binding)}).expectFailure("budget")
 }
 
 func TestRestoreRefusesHostileChanges(t *testing.T) {

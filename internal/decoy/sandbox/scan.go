@@ -18,8 +18,8 @@ import (
 
 // scanState belongs to TakeChanges and Snapshot, whose calls must not overlap.
 type scanState struct {
-	// sentInodeCount is the part of ListMappedInodes that the guest has.
-	sentInodeCount int
+	// sentKeyCount is the part of ListMappedFiles that the guest has.
+	sentKeyCount int
 	// clockTick replaces that of the kernel, unless it is 0.
 	clockTick               time.Duration
 	hasTriedWatch, hasWatch bool
@@ -44,15 +44,15 @@ func (s *Sandbox) SetClockTick(tick time.Duration) { s.scans.clockTick = tick }
 
 // callScan completes options, which is part of the request that call sends.
 func (s *Sandbox) callScan(options *control.ScanOptions, call func() (control.Reply, error)) (control.Reply, error) {
-	inodes, isComplete := s.interceptor.ListMappedInodes()
-	options.MappedInodes, options.ReadsAllFiles, options.ClockTick = inodes[s.scans.sentInodeCount:], !isComplete, int(s.scans.clockTick)
+	keys, isComplete := s.interceptor.ListMappedFiles()
+	options.MappedFiles, options.ReadsAllFiles, options.ClockTick = keys[s.scans.sentKeyCount:], !isComplete, int(s.scans.clockTick)
 	if !isKernelAtLeast(6, 13) { // From then, a change that follows a stat never repeats a change time.
 		options.ClockTick = max(options.ClockTick, 1)
 	}
 	defer s.group.BoostWeight()()
 	reply, err := call()
 	if err == nil {
-		s.scans.sentInodeCount = len(inodes)
+		s.scans.sentKeyCount = len(keys)
 	}
 	return reply, err
 }
@@ -100,10 +100,10 @@ func (s *Sandbox) TakeChanges(ctx context.Context, request ScanRequest) ([]byte,
 // scanFiles returns ErrWoken if its changes need those of another scan.
 func (s *Sandbox) scanFiles(request ScanRequest, changes *bytes.Buffer) error {
 	request.MaxBytes -= changes.Len()
-	sent, mappedCount := control.TakeChanges{ScanOptions: request.getOptions(), NeedsInstant: request.HasDatabase, Uploads: s.takeUploads()}, s.countMappedInodes()
+	sent, mappedCount := control.TakeChanges{ScanOptions: request.getOptions(), NeedsInstant: request.HasDatabase, Uploads: s.takeUploads()}, s.countMappedFiles()
 	reply, err := s.callScan(&sent.ScanOptions, func() (control.Reply, error) { return s.control.call(s.ctx, &sent) })
 	// A file that was mapped meanwhile may differ from the instant of the others.
-	isUnstable := reply.ScanState&control.IsUnstable != 0 || request.HasDatabase && mappedCount != s.countMappedInodes()
+	isUnstable := reply.ScanState&control.IsUnstable != 0 || request.HasDatabase && mappedCount != s.countMappedFiles()
 	if changes.WriteString(reply.Text); reply.PendingSize > 0 {
 		changes.Grow(min(reply.PendingSize, request.MaxBytes) + bytes.MinRead)
 		_, err = s.control.saveFiles(s.ctx, &control.WriteChanges{}, changes)
@@ -122,9 +122,9 @@ func (s *Sandbox) scanFiles(request ScanRequest, changes *bytes.Buffer) error {
 	return nil
 }
 
-func (s *Sandbox) countMappedInodes() int {
-	inodes, _ := s.interceptor.ListMappedInodes()
-	return len(inodes)
+func (s *Sandbox) countMappedFiles() int {
+	keys, _ := s.interceptor.ListMappedFiles()
+	return len(keys)
 }
 
 // Snapshot writes a series of control.FileChange that creates all files that are in no layer, for use inside RunFrozen.

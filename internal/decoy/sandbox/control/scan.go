@@ -1,5 +1,12 @@
 package control
 
+import "golang.org/x/sys/unix"
+
+// GetBirthKey identifies a file that was copied up, which an overlay shows with its inode number in the lower layer. Files can share it.
+func GetBirthKey(status *unix.Statx_t) uint64 {
+	return uint64(status.Btime.Sec)*1e9 + uint64(status.Btime.Nsec)
+}
+
 // OverBudgetPrefix begins the error of a scan that has exceeded a bound.
 const OverBudgetPrefix = "the scan exceeds its budget: "
 
@@ -7,9 +14,9 @@ const OverBudgetPrefix = "the scan exceeds its budget: "
 type ScanOptions struct {
 	// DropsBaseline makes every file new. A scan after an error needs it.
 	DropsBaseline bool
-	// MappedInodes has the inode numbers that programs have mapped for writing since the previous request.
+	// MappedFiles has the inode number and the GetBirthKey of each file that programs have mapped for writing since the previous request.
 	// Such writes leave no trace in a file's status. If that list is incomplete, ReadsAllFiles is set.
-	MappedInodes  []uint64
+	MappedFiles   []uint64
 	ReadsAllFiles bool
 	// ClockTick is 0 if each change that follows a stat has another change time. Otherwise those times are rounded to it.
 	ClockTick int
@@ -18,7 +25,7 @@ type ScanOptions struct {
 }
 
 func (o *ScanOptions) listFields() []any {
-	return []any{&o.DropsBaseline, &o.MappedInodes, &o.ReadsAllFiles, &o.ClockTick, &o.MaxPendingBytes}
+	return []any{&o.DropsBaseline, &o.MappedFiles, &o.ReadsAllFiles, &o.ClockTick, &o.MaxPendingBytes}
 }
 
 // TakeChanges is answered with the series of FileChange since the previous one in Reply.Text, and with Reply.ScanState.

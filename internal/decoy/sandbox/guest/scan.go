@@ -25,8 +25,8 @@ const (
 // scanState is the guest's part in records and snapshots.
 type scanState struct {
 	// baseline is nil before the first scan.
-	baseline     *scanner
-	mappedInodes map[uint64]bool
+	baseline    *scanner
+	mappedFiles map[uint64]bool
 	// watch is optional.
 	watch *fileWatch
 }
@@ -46,6 +46,8 @@ type node struct {
 	// needsVisit is the result of mayHaveChanged in checkedPass.
 	needsVisit  bool
 	checkedPass uint64
+	// mappingKey stands for a regular file in control.ScanOptions.MappedFiles.
+	mappingKey uint64
 	// size is that of a regular file. uploaderPID is not 0 while its scans rely on the offsets of that SFTP server.
 	size        int64
 	uploaderPID int
@@ -76,8 +78,8 @@ type scanner struct {
 // scanPass is the state of the current scan.
 type scanPass struct {
 	control.ScanOptions
-	mappedInodes map[uint64]bool
-	watch        *fileWatch
+	mappedFiles map[uint64]bool
+	watch       *fileWatch
 	// uploadOffsets has those of control.TakeChanges.Uploads, by PID.
 	uploadOffsets map[int]int64
 	needsInstant  bool
@@ -112,17 +114,17 @@ func (s *scanState) dropBaseline() {
 
 func (g *guest) beginScan(options control.ScanOptions) *scanner {
 	state := &g.scans
-	if state.mappedInodes == nil {
-		state.mappedInodes = map[uint64]bool{}
+	if state.mappedFiles == nil {
+		state.mappedFiles = map[uint64]bool{}
 	}
-	for _, inode := range options.MappedInodes {
-		state.mappedInodes[inode] = true
+	for _, key := range options.MappedFiles {
+		state.mappedFiles[key] = true
 	}
 	if state.baseline == nil || options.DropsBaseline {
 		state.dropBaseline()
 		state.baseline = &scanner{nodes: map[inodeKey]*node{}, volatileTables: map[*node]bool{}, nextID: control.RunNode + 1, seed: maphash.MakeSeed()}
 	}
-	state.baseline.scanPass = scanPass{ScanOptions: options, mappedInodes: state.mappedInodes, watch: state.watch, keepsChanges: true}
+	state.baseline.scanPass = scanPass{ScanOptions: options, mappedFiles: state.mappedFiles, watch: state.watch, keepsChanges: true}
 	return state.baseline
 }
 
@@ -229,7 +231,7 @@ func (s *scanner) emitChange(change control.FileChange, isDifferent bool, owner 
 	if !isDifferent {
 		return
 	}
-	s.needsPass = s.needsPass || s.needsInstant && s.tree == control.UpperNode
+	s.needsPass = s.needsPass || s.needsInstant
 	if s.keepsChanges {
 		s.pending.addChange(s.encoded, s.MaxPendingBytes)
 	}

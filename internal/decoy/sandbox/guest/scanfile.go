@@ -15,6 +15,9 @@ import (
 
 const blockSize = control.BlockSize
 
+// originAttribute marks a file of the upper layer that was copied up.
+const originAttribute = "user.overlay.origin"
+
 type blockHash struct {
 	offset int64
 	hash   uint64
@@ -38,6 +41,13 @@ func (s *scanner) scanFile(parent *openDirectory, name string, status *unix.Stat
 	entry, err := describeOpenFile(descriptor, status)
 	if err != nil {
 		return s.convertError(err, "describe", name)
+	}
+	if known.mappingKey = status.Ino; slices.Contains(entry.Attributes, originAttribute) {
+		var extended unix.Statx_t
+		if err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &extended); err != nil {
+			return fmt.Errorf("stat %.200q: %w", name, err)
+		}
+		known.mappingKey = control.GetBirthKey(&extended)
 	}
 	s.emitEntry(known, entry)
 	if delete(s.volatileTables, known); isVolatileTable(descriptor, parent.name, name) {

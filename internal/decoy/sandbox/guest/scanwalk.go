@@ -73,14 +73,14 @@ func (s *scanner) scanEntry(parent *openDirectory, name string) (*node, error) {
 	changeTime := s.roundTime(status.Ctim)
 	isChanged := changeTime != known.changeTime || known.isRecent || s.isNewInSnapshot(known)
 	isRecent := s.ClockTick != 0 && changeTime >= s.tickTime && changeTime <= time.Now().UnixNano() // The clock may have been set back.
-	if fileType == unix.S_IFDIR || s.needsInstant && s.tree == control.UpperNode {
+	if fileType == unix.S_IFDIR || s.needsInstant {
 		s.needsPass, s.needsTick = s.needsPass || changeTime != known.changeTime, s.needsTick || isRecent
 	}
 	var err error
 	switch {
 	case fileType == unix.S_IFDIR:
 		err = s.scanDirectory(parent, name, &status, known, isChanged)
-	case fileType == unix.S_IFREG && (isChanged || s.ReadsAllFiles || s.mappedInodes[status.Ino] || known.uploaderPID != 0):
+	case fileType == unix.S_IFREG && (isChanged || s.ReadsAllFiles || s.mappedFiles[known.mappingKey] || known.uploaderPID != 0):
 		err = s.scanFile(parent, name, &status, known)
 	case isChanged:
 		err = s.scanSpecialFile(parent, name, &status, known)
@@ -188,7 +188,7 @@ func (s *scanner) readDirectory(descriptor int, status *unix.Stat_t, known *node
 
 func (s *scanner) scanChildren(directory *openDirectory, known *node, isChanged bool) error {
 	// A later pass only has to confirm the directories.
-	isConfirming := known.scanNumber == s.scanNumber && (!s.needsInstant || s.tree != control.UpperNode)
+	isConfirming := known.scanNumber == s.scanNumber && !s.needsInstant
 	for _, name := range known.names {
 		if child := known.children[name]; !isChanged && child != nil {
 			if s.canSkipFiles() && !s.mayHaveChanged(child) || s.watch == nil && isConfirming && child.fileType != unix.S_IFDIR {

@@ -79,7 +79,7 @@ func (s *scanner) mayHaveChanged(known *node) bool {
 	}
 	_, hasEvent := s.watch.writers[known.inode]
 	known.checkedPass, known.needsVisit = s.passNumber, true // An earlier pass can have left a cycle.
-	if hasEvent || known.changeTime == 0 || known.isRecent || known.uploaderPID != 0 || s.mappedInodes[known.inode] {
+	if hasEvent || known.changeTime == 0 || known.isRecent || known.uploaderPID != 0 || s.mappedFiles[known.mappingKey] {
 		return true
 	}
 	for _, child := range known.children {
@@ -94,7 +94,7 @@ func (s *scanner) mayHaveChanged(known *node) bool {
 // findUnchangedPrefix returns the size of the part of a file that is as in the baseline, because only the SFTP server
 // uploaderPID has written to it, and only behind that. Both are 0 otherwise.
 func (s *scanner) findUnchangedPrefix(known *node) (size int64, uploaderPID int) {
-	if !s.canSkipFiles() || s.mappedInodes[known.inode] || known.scanNumber+1 < s.scanNumber { // The offsets cover one interval.
+	if !s.canSkipFiles() || s.mappedFiles[known.mappingKey] || known.scanNumber+1 < s.scanNumber { // The offsets cover one interval.
 		return 0, 0
 	}
 	pid, hasEvent := s.watch.writers[known.inode]
