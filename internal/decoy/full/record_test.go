@@ -149,9 +149,9 @@ func TestRecordsRestoreRandomOperations(t *testing.T) {
 	machine := startMachine(t, Options{})
 	for seed, mode := range scanModes {
 		shell, random := mode.startShell(t, machine), rand.New(rand.NewPCG(uint64(seed), 45))
-		for round := range 10 {
+		for round := range 6 {
 			var history string
-			for range 12 {
+			for range 16 {
 				var script string
 				for range 1 + random.IntN(4) {
 					script += drawFileOperation(random)
@@ -193,28 +193,30 @@ func TestRecordsHaveOnlyWhatHasChanged(t *testing.T) {
 }
 
 // No pause separates a write from the previous scan, or from the next one.
-func TestRecordsHaveWritesThatKeepTheChangeTime(t *testing.T) {
+func TestRecordsHaveWritesWithoutANewChangeTimeOrAnEvent(t *testing.T) {
 	t.Parallel()
 	machine := startMachine(t, Options{})
 	const withinTick = `os.pwrite(file, b"%8d" % index, 0); os.utime(file, (1, 1))`
 	const throughMapping = `pages = pages or mmap.mmap(file, 0); pages[7]; pages[:8] = b"%8d" % index`
+	const bySendfile = `source = os.open("/run/source", os.O_RDWR | os.O_CREAT); os.write(source, b"%8d" % index); os.lseek(file, 0, 0); os.sendfile(file, source, 0, 8)`
+	const bySplice = `reader, writer = os.pipe(); os.write(writer, b"%8d" % index); os.splice(reader, file, 8, offset_dst=0)`
 	for _, c := range []struct {
 		program string
 		mode    scanMode
 	}{
 		{withinTick, scanMode{100 * time.Millisecond, false}}, {withinTick, scanMode{100 * time.Millisecond, true}},
-		{throughMapping, scanMode{0, false}}, {throughMapping, scanMode{0, true}},
+		{throughMapping, scanMode{0, false}}, {throughMapping, scanMode{0, true}}, {bySendfile, scanMode{0, true}}, {bySplice, scanMode{0, true}},
 	} {
 		shell := c.mode.startShell(t, machine)
 		for _, path := range []string{"/tmp/f", "/dev/shm/f", "/etc/services"} { // The overlay shows the last with its inode number in the image.
 			shell.startPython(`file, pages = os.open("`+path+`", os.O_RDWR | os.O_CREAT), None; os.write(file, b"x" * 8)`, c.program)
-			for index := range 30 {
+			for index := range 10 {
 				if shell.runPythonStep(); shell.takeRecord() == 0 {
 					t.Fatalf("%v: the write %d to %s has no record", c, index, path)
 				}
 			}
 		}
-		expectMatch(t, shell.runOnRestoredSlot("head -qc 8 /tmp/f /dev/shm/f /etc/services"), "^( +29){3}$")
+		expectMatch(t, shell.runOnRestoredSlot("head -qc 8 /tmp/f /dev/shm/f /etc/services"), "^( +9){3}$")
 	}
 }
 

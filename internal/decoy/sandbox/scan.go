@@ -18,8 +18,8 @@ import (
 
 // scanState belongs to TakeChanges and Snapshot, whose calls must not overlap.
 type scanState struct {
-	// sentKeyCount is the part of ListMappedFiles that the guest has.
-	sentKeyCount int
+	// These are the parts of ListMappedFiles and ListSplicedFiles that the guest has.
+	mappedKeyCount, splicedKeyCount int
 	// clockTick replaces that of the kernel, unless it is 0.
 	clockTick               time.Duration
 	hasTriedWatch, hasWatch bool
@@ -44,15 +44,18 @@ func (s *Sandbox) SetClockTick(tick time.Duration) { s.scans.clockTick = tick }
 
 // callScan completes options, which is part of the request that call sends.
 func (s *Sandbox) callScan(options *control.ScanOptions, call func() (control.Reply, error)) (control.Reply, error) {
-	keys, isComplete := s.interceptor.ListMappedFiles()
-	options.MappedFiles, options.ReadsAllFiles, options.ClockTick = keys[s.scans.sentKeyCount:], !isComplete, int(s.scans.clockTick)
+	mappedKeys, hasAllMapped := s.interceptor.ListMappedFiles()
+	splicedKeys, hasAllSpliced := s.interceptor.ListSplicedFiles()
+	options.MappedFiles, options.ReadsAllFiles = mappedKeys[s.scans.mappedKeyCount:], !hasAllMapped
+	options.SplicedFiles, options.VisitsAllFiles = splicedKeys[s.scans.splicedKeyCount:], !hasAllSpliced
+	options.ClockTick = int(s.scans.clockTick)
 	if !isKernelAtLeast(6, 13) { // From then, a change that follows a stat never repeats a change time.
 		options.ClockTick = max(options.ClockTick, 1)
 	}
 	defer s.group.BoostWeight()()
 	reply, err := call()
 	if err == nil {
-		s.scans.sentKeyCount = len(keys)
+		s.scans.mappedKeyCount, s.scans.splicedKeyCount = len(mappedKeys), len(splicedKeys)
 	}
 	return reply, err
 }

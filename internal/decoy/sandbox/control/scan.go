@@ -18,6 +18,10 @@ type ScanOptions struct {
 	// Such writes leave no trace in a file's status. If that list is incomplete, ReadsAllFiles is set.
 	MappedFiles   []uint64
 	ReadsAllFiles bool
+	// SplicedFiles is MappedFiles for the targets of sendfile and splice, whose events an overlay keeps from its upper layer.
+	// If that list is incomplete, VisitsAllFiles is set.
+	SplicedFiles   []uint64
+	VisitsAllFiles bool
 	// ClockTick is 0 if each change that follows a stat has another change time. Otherwise those times are rounded to it.
 	ClockTick int
 	// MaxPendingBytes bounds the changes that the guest keeps for TakeChanges.
@@ -25,7 +29,7 @@ type ScanOptions struct {
 }
 
 func (o *ScanOptions) listFields() []any {
-	return []any{&o.DropsBaseline, &o.MappedFiles, &o.ReadsAllFiles, &o.ClockTick, &o.MaxPendingBytes}
+	return []any{&o.DropsBaseline, &o.MappedFiles, &o.ReadsAllFiles, &o.SplicedFiles, &o.VisitsAllFiles, &o.ClockTick, &o.MaxPendingBytes}
 }
 
 // TakeChanges is answered with the series of FileChange since the previous one in Reply.Text, and with Reply.ScanState.

@@ -25,8 +25,8 @@ const (
 // scanState is the guest's part in records and snapshots.
 type scanState struct {
 	// baseline is nil before the first scan.
-	baseline    *scanner
-	mappedFiles map[uint64]bool
+	baseline                  *scanner
+	mappedFiles, splicedFiles map[uint64]bool
 	// watch is optional.
 	watch *fileWatch
 }
@@ -46,7 +46,7 @@ type node struct {
 	// needsVisit is the result of mayHaveChanged in checkedPass.
 	needsVisit  bool
 	checkedPass uint64
-	// mappingKey stands for a regular file in control.ScanOptions.MappedFiles.
+	// mappingKey stands for a regular file in the lists of control.ScanOptions.
 	mappingKey uint64
 	// size is that of a regular file. uploaderPID is not 0 while its scans rely on the offsets of that SFTP server.
 	size        int64
@@ -78,8 +78,8 @@ type scanner struct {
 // scanPass is the state of the current scan.
 type scanPass struct {
 	control.ScanOptions
-	mappedFiles map[uint64]bool
-	watch       *fileWatch
+	mappedFiles, splicedFiles map[uint64]bool
+	watch                     *fileWatch
 	// uploadOffsets has those of control.TakeChanges.Uploads, by PID.
 	uploadOffsets map[int]int64
 	needsInstant  bool
@@ -115,16 +115,19 @@ func (s *scanState) dropBaseline() {
 func (g *guest) beginScan(options control.ScanOptions) *scanner {
 	state := &g.scans
 	if state.mappedFiles == nil {
-		state.mappedFiles = map[uint64]bool{}
+		state.mappedFiles, state.splicedFiles = map[uint64]bool{}, map[uint64]bool{}
 	}
 	for _, key := range options.MappedFiles {
 		state.mappedFiles[key] = true
+	}
+	for _, key := range options.SplicedFiles {
+		state.splicedFiles[key] = true
 	}
 	if state.baseline == nil || options.DropsBaseline {
 		state.dropBaseline()
 		state.baseline = &scanner{nodes: map[inodeKey]*node{}, volatileTables: map[*node]bool{}, nextID: control.RunNode + 1, seed: maphash.MakeSeed()}
 	}
-	state.baseline.scanPass = scanPass{ScanOptions: options, mappedFiles: state.mappedFiles, watch: state.watch, keepsChanges: true}
+	state.baseline.scanPass = scanPass{ScanOptions: options, mappedFiles: state.mappedFiles, splicedFiles: state.splicedFiles, watch: state.watch, keepsChanges: true}
 	return state.baseline
 }
 

@@ -69,7 +69,12 @@ func (w *fileWatch) readEvents() {
 
 // canSkipFiles reports whether the watch covers the current tree.
 func (s *scanner) canSkipFiles() bool {
-	return s.watch != nil && !s.watch.isIncomplete && s.tree == control.UpperNode && s.snapshot == nil && !s.ReadsAllFiles
+	return s.watch != nil && !s.watch.isIncomplete && s.tree == control.UpperNode && s.snapshot == nil && !s.ReadsAllFiles && !s.VisitsAllFiles
+}
+
+// mayLackEvents reports whether a program can change known without an event.
+func (s *scanner) mayLackEvents(known *node) bool {
+	return s.mappedFiles[known.mappingKey] || s.splicedFiles[known.mappingKey]
 }
 
 // mayHaveChanged reports whether a pass with canSkipFiles must visit known, for its own sake or that of a file below it.
@@ -79,7 +84,7 @@ func (s *scanner) mayHaveChanged(known *node) bool {
 	}
 	_, hasEvent := s.watch.writers[known.inode]
 	known.checkedPass, known.needsVisit = s.passNumber, true // An earlier pass can have left a cycle.
-	if hasEvent || known.changeTime == 0 || known.isRecent || known.uploaderPID != 0 || s.mappedFiles[known.mappingKey] {
+	if hasEvent || known.changeTime == 0 || known.isRecent || known.uploaderPID != 0 || s.mayLackEvents(known) {
 		return true
 	}
 	for _, child := range known.children {
@@ -94,7 +99,7 @@ func (s *scanner) mayHaveChanged(known *node) bool {
 // findUnchangedPrefix returns the size of the part of a file that is as in the baseline, because only the SFTP server
 // uploaderPID has written to it, and only behind that. Both are 0 otherwise.
 func (s *scanner) findUnchangedPrefix(known *node) (size int64, uploaderPID int) {
-	if !s.canSkipFiles() || s.mappedFiles[known.mappingKey] || known.scanNumber+1 < s.scanNumber { // The offsets cover one interval.
+	if !s.canSkipFiles() || s.mayLackEvents(known) || known.scanNumber+1 < s.scanNumber { // The offsets cover one interval.
 		return 0, 0
 	}
 	pid, hasEvent := s.watch.writers[known.inode]

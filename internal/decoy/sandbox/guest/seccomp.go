@@ -152,7 +152,7 @@ func buildSeccompFilter(architecture, interceptAction uint32, ownsKernel bool) [
 		filter = append(filter, jump(unix.BPF_JEQ, number, 0, 4),
 			load(firstArgumentOffset+3*argumentSize), jump(unix.BPF_JEQ, exemptionMark, 0, 1), allow, load(numberOffset))
 	}
-	for _, number := range []uint32{unix.SYS_MQ_OPEN, unix.SYS_MSGGET, unix.SYS_SEMGET, unix.SYS_SHMGET, unix.SYS_SCHED_GETAFFINITY, unix.SYS_UNAME} {
+	for _, number := range []uint32{unix.SYS_MQ_OPEN, unix.SYS_MSGGET, unix.SYS_SEMGET, unix.SYS_SENDFILE, unix.SYS_SHMGET, unix.SYS_SPLICE, unix.SYS_SCHED_GETAFFINITY, unix.SYS_UNAME} {
 		filter = append(filter, jump(unix.BPF_JEQ, number, 0, 1), intercept)
 	}
 	// A write through a shared mapping changes no time of its file, so a scan must be told.

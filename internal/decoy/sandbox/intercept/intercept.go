@@ -69,7 +69,7 @@ type Handler struct {
 	timeCorrection atomic.Pointer[TimeCorrection]
 	hiddenUsage    atomic.Pointer[DiskUsage]
 
-	mappings mappedFiles
+	mappings, splices fileList
 
 	destinationStart sync.Once
 	destinationCalls *rate.Limiter
@@ -233,7 +233,7 @@ func (h *Handler) answerNotification(raw syscall.RawConn, listener uintptr) {
 		_ = raw.Control(func(listener uintptr) { control.CallListener(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, &result) }) // fails once the sandbox has ended
 	}
 	switch call.Number {
-	case unix.SYS_MMAP, unix.SYS_UNAME, unix.SYS_SCHED_GETAFFINITY, unix.SYS_SYSINFO, unix.SYS_GETRANDOM, control.ReadlinkNumber:
+	case unix.SYS_MMAP, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_UNAME, unix.SYS_SCHED_GETAFFINITY, unix.SYS_SYSINFO, unix.SYS_GETRANDOM, control.ReadlinkNumber:
 		answer() // Each shell or interpreter makes such a call, which runs no hook.
 	default:
 		go answer() // It lasts while a thread of the sandbox waits, so the process limit bounds the goroutines.
@@ -245,6 +245,12 @@ func (h *Handler) decideCall(call notification, isPending func() bool) response 
 	switch call.Number {
 	case unix.SYS_MMAP:
 		h.mappings.addFile(call.PID, int32(call.Arguments[4]))
+		return continueResponse
+	case unix.SYS_SENDFILE:
+		h.splices.addFile(call.PID, int32(call.Arguments[0]))
+		return continueResponse
+	case unix.SYS_SPLICE:
+		h.splices.addFile(call.PID, int32(call.Arguments[2]))
 		return continueResponse
 	case unix.SYS_SOCKET, unix.SYS_SOCKETPAIR:
 		if call.Arguments[0] == unix.AF_UNIX {

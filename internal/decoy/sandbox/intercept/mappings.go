@@ -10,19 +10,19 @@ import (
 	"decoysplice/internal/decoy/sandbox/control"
 )
 
-// maxMappingKeyCount keeps their list within one request to the guest.
-const maxMappingKeyCount = 16 << 10
+// maxMappingKeyCount keeps both lists within one request to the guest.
+const maxMappingKeyCount = 8 << 10
 
-// mappedFiles lists the files that programs could have written through a shared mapping.
-type mappedFiles struct {
+// fileList has the files that programs could have written in a way that a scan would miss.
+type fileList struct {
 	mutex        sync.Mutex
 	keys         []uint64
 	isListed     map[uint64]bool
 	isIncomplete bool
 }
 
-// addFile precedes an mmap. It ignores the protection, which mprotect can change.
-func (m *mappedFiles) addFile(pid uint32, descriptor int32) {
+// addFile precedes a call with descriptor. It ignores the protection of a mapping, which mprotect can change.
+func (m *fileList) addFile(pid uint32, descriptor int32) {
 	link := fmt.Sprint("/proc/", pid, "/fd/", descriptor)
 	var status unix.Stat_t
 	err := unix.Lstat(link, &status) // Its mode shows that of the descriptor.
@@ -31,7 +31,10 @@ func (m *mappedFiles) addFile(pid uint32, descriptor int32) {
 	}
 	var file unix.Statx_t
 	if err == nil {
-		err = unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_BTIME, &file)
+		err = unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE|unix.STATX_INO|unix.STATX_BTIME, &file)
+	}
+	if err == nil && file.Mode&unix.S_IFMT != unix.S_IFREG {
+		return
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -49,9 +52,17 @@ func (m *mappedFiles) addFile(pid uint32, descriptor int32) {
 	}
 }
 
-// ListMappedFiles returns a list that only grows: control.ScanOptions.MappedFiles for the files that programs have mapped with MAP_SHARED and a writable descriptor.
-func (h *Handler) ListMappedFiles() (keys []uint64, isComplete bool) {
-	h.mappings.mutex.Lock()
-	defer h.mappings.mutex.Unlock()
-	return h.mappings.keys, !h.mappings.isIncomplete && h.isListening.Load()
+func (m *fileList) listKeys() (keys []uint64, isComplete bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.keys, !m.isIncomplete
 }
+
+// ListMappedFiles returns a list that only grows: control.ScanOptions.MappedFiles since the start.
+func (h *Handler) ListMappedFiles() (keys []uint64, isComplete bool) {
+	keys, isComplete = h.mappings.listKeys()
+	return keys, isComplete && h.isListening.Load()
+}
+
+// ListSplicedFiles is ListMappedFiles for control.ScanOptions.SplicedFiles.
+func (h *Handler) ListSplicedFiles() (keys []uint64, isComplete bool) { return h.splices.listKeys() }
