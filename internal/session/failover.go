@@ -55,8 +55,11 @@ type failoverState struct {
 
 // MayFailOver is false once no replay can ever replace the session's slot.
 func (m *Machine) MayFailOver() bool {
+	if m.pinCause != "" { // Its transcript may be gone.
+		return false
+	}
 	isDeterministic, _ := m.failures.scanDeterminism()
-	return isDeterministic && m.pinCause == ""
+	return isDeterministic
 }
 
 // advanceFailover replaces a failed primary within its tier.

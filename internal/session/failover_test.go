@@ -1,6 +1,7 @@
 package session
 
 import (
+	"decoysplice/internal/session/transcript"
 	"errors"
 	"fmt"
 	"slices"
@@ -172,5 +173,14 @@ func TestEachAnsweredInputIsJudgedOnceForAFailover(t *testing.T) {
 	}
 	if firstCount := h.determinismCheckCount; !h.machine.MayFailOver() || h.determinismCheckCount != firstCount {
 		t.Errorf("a second call has made %d checks, expected 0", h.determinismCheckCount-firstCount)
+	}
+}
+
+func TestSessionWithoutTranscriptMayNotFailOver(t *testing.T) {
+	h := newFullHarness(t, Options{Retention: true}, "id")
+	h.sendReply(1, "ok")
+	h.machine.options.Transcript = transcript.New(t.TempDir(), 1<<20) // as on a successor
+	if h.machine.HandleTranscriptLoss(); h.machine.MayFailOver() {
+		t.Error("MayFailOver is true, expected false")
 	}
 }
