@@ -18,7 +18,7 @@ Since [wave-1](wave-1.md), a proxy that used under one core needed nine late sam
 | With all of this fix | 15,410 | 178 to 434 | 0 |
 
 No handoff was unnoticed in any of them, so these cores cannot show whether wave-1's cost on 32 cores is recovered.
-`connection-wave.yaml --scale 0.047` on the same cores had no refusal or timeout in 9,706 sessions, nor in 9,061 with `run_with_pauses.py`. wave-1's third trigger, with busy loops, was not repeated.
+`connection-wave.yaml --scale 0.047` on the same cores had no refusal or timeout in 9,706 sessions, nor in 9,061 with `run_with_pauses.py`. [Busy loops beside those pauses](../limits-check.md#a-wave) caused none either.
 
 **Cost.** On saturated CPUs a proxy refuses connections sooner, also if other programs use them.
 

@@ -6,4 +6,4 @@ The project had recorded this limit. It has no script.
 
 Their evidence was not kept, and they have not recurred.
 
-No fix has been attempted.
+Later timeouts of Modbus clients at the peak were those of [peak-8](peak-8.md), which is fixed.
