@@ -222,3 +222,35 @@ func TestVisitsOfTheReleaseMoveIfTheControllersAreUpgradedFirst(t *testing.T) {
 		return size > 0
 	})
 }
+
+func TestFollowerOfTheReleaseRepeatsNoEvent(t *testing.T) {
+	t.Parallel()
+	testenv.ReserveCores(t, labtest.LabCoreCount)
+	binary, directory, followedPath := labtest.Build(t), t.TempDir(), filepath.Join(t.TempDir(), "cowrie.json")
+	c := startDetachedLab(t, getReleaseBinary("5e986ed4"), directory, "up", "--indexers=1", "--cheap=ssh=2")
+	load, stopFollower := newGeneratedLoad(c.newVisitor(t, "ssh"), 8, 1), c.startFollower(t, followedPath)
+	load.runRound(func() {})
+	testenv.WaitUntil(t, "the follower has an upload", func() bool {
+		text, _ := os.ReadFile(followedPath) // The follower creates it.
+		return strings.Contains(string(text), "cowrie.session.file_upload")
+	})
+	load.runRound(stopFollower)
+	testenv.RequireNoError(t, c.Down())
+
+	c.Lab = startDetachedLab(t, binary, directory, "start").Lab
+	c.startFollower(t, followedPath)
+	load.runRound(func() {})
+	waitForNoDifferences(t, "follower", func() (differences []string) {
+		text, err := os.ReadFile(followedPath)
+		testenv.RequireNoError(t, err)
+		followed, exported := countFacts(decodeLines[cowrieEvent](t, text)), countFacts(decodeLines[cowrieEvent](t, c.RunCLI(t, "export", "cowrie")))
+		for _, counts := range []map[fact]int{followed, exported, load.confirmed} {
+			for caused := range counts {
+				if followed[caused] != exported[caused] || caused.kind == factUpload && load.confirmed[caused] > followed[caused] {
+					differences = append(differences, fmt.Sprintf("%v occurs %d times, and %d times in a new export", caused, followed[caused], exported[caused]))
+				}
+			}
+		}
+		return differences
+	})
+}

@@ -102,6 +102,9 @@ func isOption(argument string) bool {
 func (r *Recorder) preserveUnreadFile(file writtenFile, isProvisional bool) {
 	status := getStatus(file.File)
 	changeTime := convertTime(status.Ctime)
+	if !changeTime.Before(r.options.BindTime) && !r.readVersions.hasVersion(status) && !r.isPending(status) && r.isNewChange(changeTime) {
+		r.watcher.handleQueuedWrites() // The file's close may be queued, which alone names its writer.
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	pending, isPending := r.written[getFileID(status)]
@@ -116,6 +119,13 @@ func (r *Recorder) preserveUnreadFile(file writtenFile, isProvisional bool) {
 		r.addUnreadVersionLocked(file, status, false)
 	}
 	r.wakeWorker()
+}
+
+func (r *Recorder) isPending(status *unix.Statx_t) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	_, isPending := r.written[getFileID(status)]
+	return isPending
 }
 
 func (r *Recorder) hasProvisionalVersionLocked(status *unix.Statx_t) bool {
