@@ -157,8 +157,8 @@ func TestEvidenceEqualsTheRecordOfALoad(t *testing.T) {
 	if !t.Failed() {
 		checkOtherViews(t, c, events)
 	}
-	if t.Failed() { // The lab's logs are kept.
-		testenv.RequireNoError(t, os.WriteFile(filepath.Join(c.Directory, lab.LogDirectoryName, "cowrie.json"), c.RunCLI(t, "export", "cowrie"), 0o600))
+	if t.Failed() {
+		testenv.RequireNoError(t, os.WriteFile(filepath.Join(testenv.GetOutputDirectory(t, "logs", testenv.GetQualifiedName(t)), "cowrie.json"), c.RunCLI(t, "export", "cowrie"), 0o600))
 	}
 }
 

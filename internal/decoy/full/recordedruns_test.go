@@ -10,7 +10,9 @@ import (
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/decoy/sandbox/audit"
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/shell"
 )
 
 func TestProgramsHaveTheHashesOfWhatTheyRun(t *testing.T) {
@@ -83,4 +85,24 @@ func TestTemporaryTablesOfMariaDBAreNotRecorded(t *testing.T) {
 	if slices.Sort(actual); !slices.Equal(actual, []string{paths[3], paths[2]}) {
 		t.Errorf("the recorded files are %q, expected only the script that ran and %q", actual, paths[2])
 	}
+}
+
+func TestConcurrentCommandsKeepTheirInputs(t *testing.T) {
+	slot, binding, origins := startRecordedSlot(t)
+	client, expected := openShell(t, slot, binding), map[string]event.Origin{}
+	var inputs []protocol.Message
+	for index, name := range []string{"nproc", "tty", "arch"} {
+		channel := uint32(1 + index)
+		inputs = append(inputs, protocol.Message{Channel: channel, Kind: shell.KindSetup, Data: []byte("{}")},
+			protocol.Message{Channel: channel, Kind: shell.KindExec, Flags: protocol.Submit, Data: []byte(name + " > /tmp/" + name + "; echo end")})
+		expected["/usr/bin/"+name], expected["/tmp/"+name] = newOrigin("first", 3, 1+index), newOrigin("first", 3, 1+index)
+	}
+	testenv.RequireNoError(t, client.conn.Write(inputs...))
+	for text := ""; strings.Count(text, "end") < 3; {
+		output, err := client.conn.Read()
+		testenv.RequireNoError(t, err)
+		text += string(output.Data)
+	}
+	slot.Close()
+	expectOrigins(t, origins, expected)
 }

@@ -2,8 +2,13 @@ package audit
 
 import (
 	"cmp"
+	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
@@ -17,7 +22,12 @@ type cause struct {
 	channel uint32
 	// flags holds the input's protocol.Repeated and protocol.Emulated.
 	flags protocol.Flags
+	// commandHash is that of the text of an exec request, and otherwise 0.
+	commandHash uint64
 }
+
+// unstartedLimit bounds CauseTracker.unstarted.
+const unstartedLimit = 64
 
 // CauseTracker finds the input that has caused a process of a slot. Before each input, it labels
 // the processes that exist, and a later process inherits the label of its nearest ancestor.
@@ -35,6 +45,8 @@ type CauseTracker struct {
 	labels map[int]*cause
 	// firstLabels holds the first label of each process that has moved to a later line of its channel.
 	firstLabels map[int]*cause
+	// unstarted holds the latest exec requests whose program has not been seen. It can start after further inputs.
+	unstarted []*cause
 }
 
 // SetSession attributes what follows to the login of binding.
@@ -55,7 +67,9 @@ func (t *CauseTracker) startLabeling(processes *processTree) {
 	defer t.mutex.Unlock()
 	t.processes, t.labels = processes, map[int]*cause{}
 	for _, pid := range processes.listProcesses() {
-		t.labels[pid] = nil
+		if t.labels[pid] = nil; len(t.unstarted) > 0 && pid != 1 {
+			t.labels[pid] = t.takeRequestLocked(strings.Split(strings.TrimSuffix(processes.ReadFile(fmt.Sprint(pid, "/cmdline")), "\x00"), "\x00"))
+		}
 	}
 }
 
@@ -79,7 +93,34 @@ func (t *CauseTracker) beginCause(next *cause, isData bool) {
 		}
 		t.labels, t.firstLabels = labels, firstLabels
 	}
+	if next.commandHash != 0 {
+		t.unstarted = append(t.unstarted[max(len(t.unstarted)+1-unstartedLimit, 0):], next)
+	}
 	t.latest = next
+}
+
+// labelRequest takes the host's id of a session leader that is starting a program, and labels it if an exec request has its arguments.
+func (t *CauseTracker) labelRequest(threadID int, arguments []string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if request := t.takeRequestLocked(arguments); request != nil {
+		t.labels[t.processes.convertThreadID(threadID)] = request
+	}
+}
+
+// takeRequestLocked returns nil unless arguments are those of an exec request.
+func (t *CauseTracker) takeRequestLocked(arguments []string) *cause {
+	if len(arguments) != 3 || arguments[1] != "-c" {
+		return nil
+	}
+	commandHash := xxhash.Sum64String(arguments[2])
+	for index, request := range slices.Backward(t.unstarted) {
+		if request.commandHash == commandHash {
+			t.unstarted = slices.Delete(t.unstarted, index, index+1)
+			return request
+		}
+	}
+	return nil
 }
 
 func (c *cause) isOnChannelOf(other *cause) bool {
@@ -159,6 +200,9 @@ func (c *trackedConn) Write(inputs ...protocol.Message) error {
 		if next.Leg = c.binding.Leg; input.Has(protocol.Submit) {
 			c.commandCount++
 			next.Input = c.commandCount
+		}
+		if startsProgram && input.Kind == shell.KindExec {
+			next.commandHash = xxhash.Sum64(input.Data)
 		}
 		c.tracker.beginCause(next, !startsProgram)
 	}

@@ -81,6 +81,7 @@ func (r *Recorder) addWrite(file *os.File, status *unix.Statx_t, processID int) 
 	var written writtenFile
 	if isRelevant {
 		written = r.attributeWrite(file, processID)
+		written.modTime = status.Mtime
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

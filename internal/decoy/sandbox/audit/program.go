@@ -53,17 +53,23 @@ func readSystemCall(directory string) (call systemCall) {
 }
 
 func (r *Recorder) addProgram(executable *os.File, threadID int) {
-	if r.options.Causes.getLatest().flags != 0 { // A replay leaves no job that could start a program after the next input.
+	if latest := r.options.Causes.getLatest(); latest.flags != 0 { // A replay leaves no job that could start a program after the next input.
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if len(r.recentPrograms) >= recentCallLimit {
+			clear(r.recentPrograms)
+		}
+		r.recentPrograms[threadID] = startedProgram{cause: latest}
 		return
 	}
 	directory := fmt.Sprintf("/proc/%d/", threadID)
 	call := readSystemCall(directory)
 	isNew := r.registerCall(threadID, call)
-	if sessionID, _ := unix.Getsid(threadID); !isNew || sessionID == r.options.PID && r.options.IsRunningScript() {
+	sessionID, _ := unix.Getsid(threadID)
+	if !isNew || sessionID == r.options.PID && r.options.IsRunningScript() {
 		return
 	}
-	started := r.options.Causes.findCause(threadID, nil)
-	program := event.Program{Origin: r.buildOrigin(started), Path: getPath(executable), IsTruncated: true, IsReplacement: r.options.IsReplacement, ExecutedFiles: []event.ExecutedFile{}}
+	program := event.Program{Path: getPath(executable), IsTruncated: true, IsReplacement: r.options.IsReplacement, ExecutedFiles: []event.ExecutedFile{}}
 	program.Directory, _ = os.Readlink(directory + "cwd") // empty if it is too long
 	switch call.number {
 	case unix.SYS_EXECVE:
@@ -71,6 +77,11 @@ func (r *Recorder) addProgram(executable *os.File, threadID int) {
 	case unix.SYS_EXECVEAT:
 		program.Arguments, program.IsTruncated = readArguments(directory, call.third)
 	}
+	if sessionID == threadID {
+		r.options.Causes.labelRequest(threadID, program.Arguments)
+	}
+	started := r.options.Causes.findCause(threadID, nil)
+	program.Origin = r.buildOrigin(started)
 	if !loginPrograms[strings.Join(program.Arguments, " ")] || !r.options.Causes.processes.isInSessionOfSSHD(threadID) {
 		if shellPath.MatchString(program.Path) {
 			r.watchReads()

@@ -69,6 +69,8 @@ type writtenFile struct {
 	urls []string
 	// hasWriter is set if origin is that of a process that has written or moved the file.
 	hasWriter bool
+	// modTime is the file's when the recorder got its close.
+	modTime unix.StatxTimestamp
 }
 
 // startedProgram is what the files of a process need after it has exited.
@@ -211,7 +213,11 @@ func (r *Recorder) attributeWrite(file *os.File, processID int) writtenFile {
 	r.mutex.Lock()
 	started := r.recentPrograms[processID]
 	r.mutex.Unlock()
-	return writtenFile{File: file, origin: r.buildOrigin(r.options.Causes.findCause(processID, started.cause)), urls: started.urls, hasWriter: true}
+	origin := r.buildOrigin(r.options.Causes.findCause(processID, started.cause))
+	if started.cause == nil && time.Since(r.startTime) < settleDelay && r.options.Causes.processes.convertThreadID(processID) == 0 {
+		origin.Cause.Input = 0 // It may be a replay's program, which has started before the recording.
+	}
+	return writtenFile{File: file, origin: origin, urls: started.urls, hasWriter: true}
 }
 
 // Publish reports what has been recorded and all that follows.

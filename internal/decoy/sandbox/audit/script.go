@@ -102,7 +102,7 @@ func isOption(argument string) bool {
 func (r *Recorder) preserveUnreadFile(file writtenFile, isProvisional bool) {
 	status := getStatus(file.File)
 	changeTime := convertTime(status.Ctime)
-	if !changeTime.Before(r.options.BindTime) && !r.readVersions.hasVersion(status) && !r.isPending(status) && r.isNewChange(changeTime) {
+	if !isProvisional && !convertTime(status.Mtime).Before(r.startTime) && !r.readVersions.hasVersion(status) && !r.isPending(status) {
 		r.watcher.handleQueuedWrites() // The file's close may be queued, which alone names its writer.
 	}
 	r.mutex.Lock()
@@ -121,11 +121,12 @@ func (r *Recorder) preserveUnreadFile(file writtenFile, isProvisional bool) {
 	r.wakeWorker()
 }
 
+// isPending reports whether the recorder has the close of the file's latest write.
 func (r *Recorder) isPending(status *unix.Statx_t) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	_, isPending := r.written[getFileID(status)]
-	return isPending
+	pending, isPending := r.written[getFileID(status)]
+	return isPending && pending.modTime == status.Mtime
 }
 
 func (r *Recorder) hasProvisionalVersionLocked(status *unix.Statx_t) bool {
