@@ -9,5 +9,5 @@ Found by an independent tester (a model), as revoke-5. It is a remainder of [ope
 - **Fix:** the table `provisional_uploads` stores each session that the hasher reads from its start during a loss. The first complete pass without a loss reads those sessions and all open uploads again.
 - **Cost:** one more read of those sessions, also after `accept-loss`. An existing index gains the table when it is opened; one that has already omitted uploads needs `sessions index --rebuild`.
 - **Rejected, by reading:** to stop hashing during a loss, which would hide the surviving uploads of a damaged offline copy for good. To hash the whole log again, which would replace complete files with partial ones after `accept-loss`.
-- **Not examined:** `saveFiles` keeps a row whose number, hash and completeness are unchanged, so a file that was hashed during the loss may keep a name that the returned records would correct.
+- **Later fix:** an upload that is hashed again takes its new name (`TestUploadThatIsHashedAgainTakesItsNewName`).
 - **Test:** `TestUploadDuringALossIsHashedAfterADiskReturns`, with a running and a restarted hasher.

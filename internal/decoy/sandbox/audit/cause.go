@@ -67,8 +67,20 @@ func (t *CauseTracker) startLabeling(processes *processTree) {
 	defer t.mutex.Unlock()
 	t.processes, t.labels = processes, map[int]*cause{}
 	for _, pid := range processes.listProcesses() {
-		if t.labels[pid] = nil; len(t.unstarted) > 0 && pid != 1 {
-			t.labels[pid] = t.takeRequestLocked(strings.Split(strings.TrimSuffix(processes.ReadFile(fmt.Sprint(pid, "/cmdline")), "\x00"), "\x00"))
+		t.labels[pid] = nil
+	}
+}
+
+// labelRunningRequests labels the programs of exec requests that have started before programs were watched.
+func (t *CauseTracker) labelRunningRequests() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.unstarted) == 0 {
+		return
+	}
+	for _, pid := range t.processes.listProcesses() {
+		if request := t.takeRequestLocked(strings.Split(strings.TrimSuffix(t.processes.ReadFile(fmt.Sprint(pid, "/cmdline")), "\x00"), "\x00")); request != nil {
+			t.labels[pid] = request
 		}
 	}
 }

@@ -156,6 +156,7 @@ func Start(options Options) (*Recorder, error) {
 		}
 	}
 	if options.Causes.hasShell.Load() {
+		options.Causes.labelRunningRequests()
 		r.watchReads()
 	}
 	r.watchTime = GetFileClock()
