@@ -37,6 +37,7 @@ func (l *activityLog) appendActivity(activity event.Activity) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	origin := activity.GetOrigin()
+	origin.Report = event.ReportID{}
 	loss := event.ActivityLoss{Origin: origin}
 	switch details := activity.(type) {
 	case event.FileData:
@@ -53,7 +54,7 @@ func (l *activityLog) appendActivity(activity event.Activity) {
 	case event.Program:
 		loss.ProgramCount = 1
 	case event.ActivityLoss:
-		loss = details
+		loss.ProgramCount, loss.FileCount = details.ProgramCount, details.FileCount
 	}
 	if !l.spool.AppendEvent(activity, l.sizeLimit/4*3) {
 		l.countLossLocked(loss)

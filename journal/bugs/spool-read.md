@@ -11,14 +11,18 @@ Found by a review of the code (a model).
 - **Cost:** that copy needs time and space, up to 512 MiB. Events on a page that stays unreadable are lost, since the spool is their only copy.
 - **Tests:** `TestForwardingContinuesAfterAFailedRead`, `TestReadableEventsOfADamagedFileAreLogged`, `TestEventsOfAReadOnlyFileAreLogged`.
 
-## Remainder: the loss of the agent's disk
+## The loss of the agent's disk
 
-Events that the log does not have yet end with that disk. That is a few milliseconds of them, or all since the log became unreachable. `TestKnownIssueOfEventsThatEndWithTheirSpool` shows it.
+Events that the log does not have yet ended with that disk. That is a few milliseconds of them, or all since the log became unreachable.
 
-One fix was built and not kept. The agent also told the host what the log had, and the host kept the rest within its window of 4 MiB, and repeated it to an agent without a position.
+The first attempt was not kept. The agent also told the host what the log had, and the host repeated the rest to an agent without a position.
+No event was then lost, but one appeared twice in 2 of 3 runs: any erased agent repeats what the log got just before.
 
-- The erased agent first dropped the programs and files, since it knew none of their sessions. It had to trust the host about earlier sessions for two minutes.
-- No event was then lost, but one appeared twice in 2 of 3 runs, probably because the dead agent's socket still delivered it. Any erased agent would also repeat what the log got just before,
-  so a single fault would break "each record once".
+The second attempt needs no such message. A host keeps its last 4 MiB of acknowledged programs and files for an hour, and repeats those that a new incarnation's first acknowledgement lacks.
+Each has the host's number for it, and counts the agents that may have got it. Of the copies of a report, views show the one with the lowest count; the index reads a session again to find it.
+An agent without a position knows no sessions, so for two minutes it takes repeated reports about any session whose id the host has.
 
-The next step is to put the host's report id in each event, and to let the index drop a repetition. The repetition can then be enabled. Packets that the agent itself blocks have no second copy in any case.
+- **Cost:** about 40 bytes for each report, 4 MiB on each full host, and up to 4 MiB of repeated log for each lost disk.
+- **Remains:** egress events, which `decoysplice egress` reads without an index, and of which the agent makes some itself (`TestKnownIssueOfEgressThatEndsWithItsSpool`). Reports beyond those 4 MiB.
+  A file whose report reached the log before its content is exported as partial, although the log then has the repeated content.
+- **Tests:** `TestProgramsAndFilesSurviveTheirSpool`, which was the expected failure, `TestAgentGetsTheStoredReportsThatItLacks` and `TestRepeatedReportIsShownOnce`.

@@ -158,7 +158,9 @@ func TestEvidenceEqualsTheRecordOfALoad(t *testing.T) {
 		checkOtherViews(t, c, events)
 	}
 	if t.Failed() {
-		testenv.RequireNoError(t, os.WriteFile(filepath.Join(testenv.GetOutputDirectory(t, "logs", testenv.GetQualifiedName(t)), "cowrie.json"), c.RunCLI(t, "export", "cowrie"), 0o600))
+		outputDirectory := testenv.GetOutputDirectory(t, "logs", testenv.GetQualifiedName(t))
+		testenv.RequireNoError(t, errors.Join(os.WriteFile(filepath.Join(outputDirectory, "cowrie.json"), c.RunCLI(t, "export", "cowrie"), 0o600),
+			exec.Command("cp", followedPath, filepath.Join(outputDirectory, "followed.json")).Run()))
 	}
 }
 

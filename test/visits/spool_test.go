@@ -56,12 +56,13 @@ func TestEventsSurviveTheCrashOfAnAgentThatCannotLog(t *testing.T) {
 	expectCounts(t, string(c.RunCLI(t, "export", "files", "--output", t.TempDir())), map[string]int{`"size":12582912`: 1, `"partial":true`: 0})
 }
 
-func TestKnownIssueOfEventsThatEndWithTheirSpool(t *testing.T) {
+func TestProgramsAndFilesSurviveTheirSpool(t *testing.T) {
 	t.Parallel()
 	testenv.RequireRoot(t)
 	c := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}})
 	v := c.newVisitor(t, "ssh")
-	v.expectOnce(trigger, triggerReply)
+	v.expectOnce(trigger+"; echo > /tmp/logged", triggerReply)
+	v.waitForExportedText(`"destfile":"/tmp/logged"`, 1)
 	reconnect := c.disconnectAgentFromLog(t)
 	waitUntilSpooled := func(path string) {
 		v.expectOnce("echo > "+path+"; echo done", "done")
@@ -80,7 +81,12 @@ func TestKnownIssueOfEventsThatEndWithTheirSpool(t *testing.T) {
 	c.RunCLI(t, "health", "--wait", "1m")
 	v.withSource(1).expectOnce(trigger+"; echo > /tmp/later", triggerReply)
 	v.waitForExportedText(`"destfile":"/tmp/later"`, 1)
-	expectCounts(t, string(c.RunCLI(t, "export", "cowrie")), map[string]int{`"destfile":"/tmp/lost"`: 0})
+	expectedCounts := map[string]int{`"arguments":["factor","91"]`: 2, `"arguments":["bash","-c","echo \u003e /tmp/lost; echo done"]`: 1}
+	for _, path := range []string{"/tmp/logged", "/tmp/first", "/tmp/lost", "/tmp/last"} {
+		expectedCounts[`"destfile":"`+path+`"`] = 1
+	}
+	expectCounts(t, string(c.RunCLI(t, "export", "cowrie")), expectedCounts)
+	expectCounts(t, string(c.RunCLI(t, "export", "cowrie", "--index", t.TempDir())), expectedCounts)
 }
 
 func TestDrainOfAnAgentWaitsForItsSpool(t *testing.T) {

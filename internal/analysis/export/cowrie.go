@@ -162,6 +162,7 @@ func convertOwnEvent(details event.Event) (fields jsonObject) {
 		delete(fields, "cause")
 	}
 	delete(fields, "session_id")
+	delete(fields, "report")
 	return fields
 }
 

@@ -47,7 +47,7 @@ func (s *sessionState) addEpochs(activities []Activity) (mayVoid bool) {
 }
 
 // resetSessions undoes all activities that the sessions in added have received. Their states keep
-// only the epochs and the promotions, with those in added.
+// only the repeats, the epochs and the promotions, with those in added.
 func (t *transaction) resetSessions(added map[record.SessionID][]Activity, counters counterBuffer) {
 	previousStates, nextStates := map[record.SessionID]sessionState{}, map[record.SessionID]*sessionState{}
 	for id, activities := range added {
@@ -59,6 +59,7 @@ func (t *transaction) resetSessions(added map[record.SessionID][]Activity, count
 			previous := *state
 			*state, previousStates[id], nextStates[id] = newSessionState(id), previous, state
 			state.number, state.EpochStarts, state.Legs.Promoted = previous.number, maps.Clone(previous.EpochStarts), slices.Clone(previous.Legs.Promoted)
+			state.Legs.RepeatCounts = previous.Legs.RepeatCounts
 			state.addEpochs(activities)
 			state.Legs.addPromotions(activities)
 		})

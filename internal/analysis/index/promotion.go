@@ -35,6 +35,8 @@ type legHistory struct {
 	StoredPaths   []storedPath `json:"stored_paths,omitempty"`
 	// ReplayedInputCounts has the event.Commit.ReplayedInputCount of legs, by their number.
 	ReplayedInputCounts map[int]int `json:"replayed_input_counts,omitempty"`
+	// RepeatCounts has the lowest event.ReportID.RepeatCount of each repeated report, by its number.
+	RepeatCounts map[uint64]int `json:"repeat_counts,omitempty"`
 }
 
 // addPromotions reports whether activities promote a leg whose reports have been skipped.
@@ -61,6 +63,7 @@ func (h *legHistory) isPromoted(leg event.Leg) bool {
 
 // addReport reports whether the index may use report now.
 func (h *legHistory) addReport(report event.Activity) (isUsable bool) {
+	h.addRepeat(getReportID(report))
 	leg := event.FindReportingLeg(report)
 	if isUsable = h.isPromoted(leg); !isUsable && !slices.Contains(h.Waiting, leg) {
 		h.Waiting = append(h.Waiting, leg)
@@ -77,7 +80,7 @@ func hashFileVersion(change event.FileChange) uint64 {
 	return xxhash.Sum64(fmt.Appendln(nil, change.Path, change.SHA256, change.Size))
 }
 
-// IsHidden reports whether details comes from a leg that has not been promoted, or
+// IsHidden reports whether details comes from a leg that has not been promoted, is a host's repetition, or
 // is a file that the emulator has reported and a replay has written again.
 func (s Summary) IsHidden(details event.Event) bool {
 	if change, isChange := details.(event.FileChange); isChange && s.Reports != nil && !change.IsEmulated && change.Cause.Input <= s.Reports.ReplayedInputCounts[change.Cause.Leg] {
@@ -85,7 +88,7 @@ func (s Summary) IsHidden(details event.Event) bool {
 			return true
 		}
 	}
-	return !s.Reports.isPromoted(event.FindReportingLeg(details))
+	return !s.Reports.isPromoted(event.FindReportingLeg(details)) || s.Reports.isRepeat(details)
 }
 
 // withheldLeg is a leg whose reports a consumer has passed without getting them.

@@ -112,3 +112,23 @@ func TestFileOfAReplayedInputIsNotShownAgain(t *testing.T) {
 		event.FileChange{Origin: newOrigin(1, 2), Path: "/file", SHA256: "a"}, event.FileChange{Origin: newOrigin(1, 3), Path: "/file", SHA256: "a"})
 	requireFeed(t, x, "", &Position{}, "connect", "file_change", "commit", "file_change")
 }
+
+func TestRepeatedReportIsShownOnce(t *testing.T) {
+	t.Parallel()
+	x, newOrigin, appendEvents := startContestedLog(t)
+	newProgram := func(number uint64, repeatCount int) event.Event {
+		origin := newOrigin(0, 1)
+		origin.Report = event.ReportID{Number: number, RepeatCount: repeatCount}
+		return event.Program{Origin: origin}
+	}
+	var position Position
+	appendEvents(newProgram(1, 0), newProgram(2, 0))
+	requireFeed(t, x, "", &position, "connect", "program", "program")
+	appendEvents(newProgram(2, 1), newProgram(3, 1))
+	requireFeed(t, x, "", &position, "program")
+	appendEvents(newProgram(1, 2), newProgram(2, 2), newProgram(3, 2), newProgram(4, 1), newProgram(4, 0))
+	requireFeed(t, x, "", &position, "program")
+	for _, current := range []*Index{x, openIndex(t, t.TempDir(), x.log)} {
+		requireFeed(t, current, "", &Position{}, "connect", "program", "program", "program", "program")
+	}
+}

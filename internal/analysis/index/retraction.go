@@ -39,11 +39,13 @@ func (h *voidHistory) addActivity(activity Activity) bool {
 	return true
 }
 
-// findCauses returns each session's latest activity that can void what the consumer has read.
-func (h *voidHistory) findCauses(activities []Activity) map[record.SessionID]Activity {
-	causes := map[record.SessionID]Activity{}
+// findCauses returns each session's latest activity that can void what the consumer has read. The
+// records that a new owner repeats precede its migration.
+func (h *voidHistory) findCauses(t *transaction, activities []Activity) map[record.SessionID]Activity {
+	causes, findState := map[record.SessionID]Activity{}, t.newStateCache()
 	for _, activity := range activities {
-		if _, isMigration := activity.Event.(event.Migration); isMigration {
+		_, isMigration := activity.Event.(event.Migration)
+		if isMigration || activity.Epoch > 0 && activity.isOwn() && findState(activity.SessionID).EpochStarts[activity.Epoch] == activity.Sequence {
 			if activity.Time.Add(maxMigrationDelay).Unix() >= h.StartTime && activity.Time.After(causes[activity.SessionID].Time) {
 				causes[activity.SessionID] = activity
 			}
@@ -52,12 +54,43 @@ func (h *voidHistory) findCauses(activities []Activity) map[record.SessionID]Act
 	return causes
 }
 
+// dropRepetitions removes each record that a new owner has repeated together with the retraction of its
+// original. Both have one time, so a consumer could not tell which of them is retracted.
+func dropRepetitions(items, retractions []FeedItem) []FeedItem {
+	type recordKey struct {
+		session         record.SessionID
+		sequence        uint64
+		unixNanoseconds int64
+	}
+	getKey := func(item FeedItem) recordKey {
+		if retraction, isRetraction := item.Event.(event.Retraction); isRetraction {
+			item.Sequence, item.Time = retraction.Sequence, retraction.Time
+		}
+		return recordKey{session: item.SessionID, sequence: item.Sequence, unixNanoseconds: item.Time.UnixNano()}
+	}
+	isRepeated := map[recordKey]bool{}
+	for _, retraction := range retractions {
+		if key := getKey(retraction); key.sequence > 0 {
+			isRepeated[key] = false
+		}
+	}
+	for _, item := range items {
+		if _, isRetracted := isRepeated[getKey(item)]; isRetracted && item.Epoch > 0 {
+			isRepeated[getKey(item)] = true
+		}
+	}
+	return slices.DeleteFunc(append(items, retractions...), func(item FeedItem) bool { return isRepeated[getKey(item)] })
+}
+
 // addRetractions adds an event.Retraction for each activity before position that one of
 // current, which are the activities of page, has voided.
 func (x *Index) addRetractions(ctx context.Context, page *FeedPage, filter Filter, position Position, current []Activity) error {
 	history := &page.Next.Voids
 	history.Omitted = slices.Clone(history.Omitted)
-	causes := history.findCauses(current)
+	var causes map[record.SessionID]Activity
+	if err := x.runRead(ctx, func(t *transaction) { causes = history.findCauses(t, current) }); err != nil {
+		return err
+	}
 	for _, activity := range current {
 		if _, hasMoved := causes[activity.SessionID].Event.(event.Migration); !hasMoved && position.Losses.isCorrectedClose(activity) {
 			causes[activity.SessionID] = activity
@@ -97,7 +130,7 @@ func (x *Index) addRetractions(ctx context.Context, page *FeedPage, filter Filte
 			items = t.selectItems(filter, items)
 		}
 		replacements := t.describeActivities(page.Next.Losses.replaceCloses(t, position.Losses, page.Items))
-		page.Items = append(append(page.Items, items...), replacements...)
+		page.Items = append(dropRepetitions(page.Items, items), replacements...)
 	})
 }
 

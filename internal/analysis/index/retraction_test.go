@@ -1,10 +1,13 @@
 package index
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/smtp"
 )
@@ -54,4 +57,36 @@ func TestRetractionNamesTheSequenceAndEpochOfTheVoidRecord(t *testing.T) {
 	}) {
 		t.Errorf("the items are %+v, expected a retraction of sequence 4 in epoch 1; error %v", page.Items, err)
 	}
+}
+
+func TestRecordThatANewOwnerRepeatsIsNeitherRetractedNorReturnedAgain(t *testing.T) {
+	t.Parallel()
+	session := startMailSession(t)
+	x := openIndex(t, t.TempDir(), session.cluster.NewReader())
+	session.KeepRecentRecords()
+	for _, node := range session.cluster.Nodes { // The position has only the records that are not durable.
+		node.Stop()
+	}
+	sequence := session.AppendMessage(protocol.Input, smtp.NewCommand([]byte("repeated")))
+	moved := session.GetPosition()
+	for _, node := range session.cluster.Nodes {
+		node.Start()
+	}
+	for _, node := range session.cluster.Nodes {
+		node.WaitForCatchUp()
+	}
+	testenv.RequireNoError(t, session.WaitDurable(t.Context(), sequence))
+	var position Position
+	requireFeed(t, x, "", &position, "connect", "repeated")
+
+	moved.Epoch++
+	successor := session.cluster.NewWriter("proxy-2")
+	stream, resume, err := successor.PrepareStream(searchIndex(t, x, "", Page{Limit: 1})[0].ID, netip.Addr{}, moved)
+	testenv.RequireNoError(t, err)
+	resume()
+	testenv.RequireNoError(t, successor.Flush(t.Context()))
+	requireFeed(t, x, "", &position)
+	testenv.RequireNoError(t, stream.WaitDurable(t.Context(), stream.AppendEvent(event.Migration{To: "proxy-2"})))
+	requireFeed(t, x, "", &position, "migration")
+	requireFeed(t, x, "", &Position{}, "connect", "repeated", "migration")
 }

@@ -140,7 +140,7 @@ func (t *transaction) findSession(id record.SessionID) (state sessionState, foun
 	found = t.scanRow(`SELECT number, state FROM sessions WHERE id = ?`, []any{id[:]}, &state.number, &encoded) &&
 		t.checkError(exactjson.Unmarshal(encoded, &state))
 	state.LastSequence = state.HighestSequence
-	if len(state.Legs.Promoted) > 0 || state.HasFileReports {
+	if len(state.Legs.Promoted) > 0 || state.HasFileReports || len(state.Legs.RepeatCounts) > 0 {
 		state.Reports = new(state.Legs)
 	}
 	return state, found

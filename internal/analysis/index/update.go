@@ -103,6 +103,7 @@ func (t *transaction) applyActivities(activities []Activity) {
 		t.checkError(t.scanProcessed(group, func(processed []Activity) { applyChunk(groupBySession(processed)) }))
 		applyChunk(added)
 	}
+	t.findOriginals(bySession)
 	counters.saveCounters(t)
 	if hasNewLoss {
 		t.saveState(proxyLossesKey, losses)
@@ -122,7 +123,7 @@ func (t *transaction) applyToSessions(bySession map[record.SessionID][]Activity,
 				state.EpochStarts, state.Legs.Promoted, resetIDs = previousStarts, previousLegs, append(resetIDs, id)
 				return
 			}
-			added = slices.DeleteFunc(added, state.isVoid)
+			added = slices.DeleteFunc(slices.Clone(added), state.isVoid)
 			for _, activity := range added {
 				counters.countActivity(activity, 1)
 			}

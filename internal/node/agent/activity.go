@@ -94,6 +94,8 @@ type activityReporter struct {
 	record   func(event.Activity)
 	limiter  *rate.Limiter
 	warnings rate.Sometimes
+	// getRecoveryEnd, unless it is nil, returns until when the host may repeat reports of sessions that the agent has forgotten.
+	getRecoveryEnd func() time.Time
 }
 
 func newActivityReporter(table *leaseTable, host *hostState, record func(event.Activity)) *activityReporter {
@@ -125,5 +127,6 @@ func (r *activityReporter) isOwnOrigin(origin event.Origin) bool {
 	r.table.mutex.Lock()
 	defer r.table.mutex.Unlock()
 	member := r.table.decoys[origin.Decoy]
-	return err == nil && member != nil && member.host == r.host && r.host.sessions.leaseCounts[origin.SessionID] > 0
+	isForgotten := origin.Report.RepeatCount > 0 && r.getRecoveryEnd != nil && time.Now().Before(r.getRecoveryEnd())
+	return err == nil && member != nil && member.host == r.host && (r.host.sessions.leaseCounts[origin.SessionID] > 0 || isForgotten)
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
+	"time"
 
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/protocol"
@@ -58,7 +60,9 @@ func (a *Agent) newHost(settings config.DecoyHost) (host *hostState, err error) 
 	host.activity = newActivityReporter(a.table, host, a.options.RecordActivity)
 	if host.External == nil {
 		bundled := &bundledBackend{table: a.table, host: host, dialer: a.options.DialHost, gracePeriod: a.options.GracePeriod, openTimeout: bundledOpenTimeout}
-		bundled.reports = newReportReceiver(a.options.Spool, host.Name)
+		if bundled.reports = newReportReceiver(a.options.Spool, host.Name); bundled.reports.latestID.Load() == 0 { // The agent's disk may be new.
+			host.activity.getRecoveryEnd = sync.OnceValue(func() time.Time { return time.Now().Add(reportingPeriod) })
+		}
 		host.sessions.loadSaved(a.options.Spool, host.Name, a.options.ReturnTTL)
 		host.generations.loadSaved(a.options.Spool, host.Name, a.table.getReturnTTL())
 		host.backend, host.requestSuspension = bundled, bundled.requestSuspension

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"decoysplice/internal/link"
+	"decoysplice/internal/protocol/event"
 )
 
 const (
@@ -16,24 +17,39 @@ const (
 	reportWindowSize = max(4<<20, link.MaxActivitySize)
 	// reportDelay lets reports share the packets of sessions.
 	reportDelay = 20 * time.Millisecond
+	// storedReportSize and storedReportAge bound the acknowledged reports that are kept for an agent that loses its disk.
+	storedReportSize, storedReportAge = 4 << 20, time.Hour
 )
 
 // reportQueue keeps reports until an agent has stored them. It is safe for concurrent use.
 type reportQueue struct {
 	agentCount atomic.Int32
 
-	mutex   sync.Mutex
-	firstID uint64
-	frames  []link.Frame
+	mutex sync.Mutex
+	// initialID is the first value of firstID.
+	initialID, firstID uint64
+	frames             []link.Frame
 	// size is that of the frames' payloads. It may exceed reportWindowSize once isUnbounded is set.
 	size        int
 	isUnbounded bool
 	// changed is closed and replaced after each change.
 	changed chan struct{}
+	// stored holds the latest acknowledged reports of programs and files, and storedSize is that of their payloads.
+	stored     []storedReport
+	storedSize int
+	// sentEnds has, for each earlier incarnation of the agent, the ID before which it may have got all reports.
+	sentEnds []uint64
+	hasSent  bool
+}
+
+type storedReport struct {
+	link.Report
+	ackTime time.Time
 }
 
 func newReportQueue() *reportQueue {
-	return &reportQueue{firstID: uint64(rand.Int64()), changed: make(chan struct{})}
+	id := uint64(rand.Int64())
+	return &reportQueue{initialID: id, firstID: id, changed: make(chan struct{})}
 }
 
 // forwardQueue moves the values of source to target until ctx has ended and source is empty.
@@ -82,10 +98,38 @@ func (q *reportQueue) getUnacknowledged() savedReports {
 
 // restore precedes all other calls.
 func (q *reportQueue) restore(saved savedReports) {
-	q.firstID, q.frames = saved.FirstID, saved.Frames
+	q.initialID, q.firstID, q.frames = saved.FirstID, saved.FirstID, saved.Frames
+	q.sentEnds = []uint64{q.firstID + uint64(len(q.frames))}
 	for _, frame := range q.frames {
 		q.size += len(frame.Payload)
 	}
+}
+
+// beginIncarnation takes the first acknowledgement of an incarnation. It returns the stored reports that this one
+// lacks, and the value of sentEnds for it.
+func (q *reportQueue) beginIncarnation(lastID uint64) (lacking []link.Report, sentEnds []uint64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	isKnownID := lastID-q.initialID < q.firstID-q.initialID
+	for _, report := range q.stored {
+		if (!isKnownID || report.ID > lastID) && time.Since(report.ackTime) < storedReportAge {
+			lacking = append(lacking, report.Report)
+		}
+	}
+	if q.hasSent {
+		q.sentEnds = append(q.sentEnds, q.firstID+uint64(len(q.frames)))
+	}
+	q.hasSent = true
+	return lacking, slices.Clone(q.sentEnds)
+}
+
+// identifyReport gives a program or a file the event.ReportID by which readers drop its repetitions.
+func identifyReport(report link.Report, sentEnds []uint64) link.Report {
+	if report.Type == link.FrameActivity {
+		index, _ := slices.BinarySearch(sentEnds, report.ID+1)
+		report.Payload = event.AppendReportID(report.Payload, event.ReportID{Number: report.ID, RepeatCount: len(sentEnds) - index})
+	}
+	return report
 }
 
 func (q *reportQueue) hasAgent() bool { return q.agentCount.Load() > 0 }
@@ -96,8 +140,15 @@ func (q *reportQueue) acknowledgeReports(lastID uint64) {
 	defer q.mutex.Unlock()
 	for lastID-q.firstID < uint64(len(q.frames)) {
 		q.size -= len(q.frames[0].Payload)
+		if frame := q.frames[0]; frame.Type == link.FrameActivity {
+			q.stored, q.storedSize = append(q.stored, storedReport{Report: link.Report{ID: q.firstID, Frame: frame}, ackTime: time.Now()}), q.storedSize+len(frame.Payload)
+		}
 		q.frames[0] = link.Frame{}
 		q.frames, q.firstID = q.frames[1:], q.firstID+1
+	}
+	for q.storedSize > storedReportSize {
+		q.storedSize -= len(q.stored[0].Payload)
+		q.stored[0], q.stored = storedReport{}, q.stored[1:]
 	}
 	q.notifyLocked()
 }
@@ -113,14 +164,21 @@ func (q *reportQueue) findReport(id uint64) (link.Report, <-chan struct{}) {
 }
 
 // sendReports serves one incarnation of the agent until ctx ends. It must follow that one's
-// first acknowledgement.
-func (q *reportQueue) sendReports(ctx context.Context, control *link.Control) {
+// first acknowledgement, which is lastID.
+func (q *reportQueue) sendReports(ctx context.Context, control *link.Control, lastID uint64) {
 	q.agentCount.Add(1)
 	defer q.agentCount.Add(-1)
+	lacking, sentEnds := q.beginIncarnation(lastID)
+	sendReport := func(report link.Report) {
+		control.SendWithin(reportDelay, link.FrameReport, identifyReport(report, sentEnds).Encode())
+	}
+	for _, report := range lacking {
+		sendReport(report)
+	}
 	for nextID := uint64(0); ctx.Err() == nil; {
 		report, changed := q.findReport(nextID)
 		if changed == nil {
-			control.SendWithin(reportDelay, link.FrameReport, report.Encode())
+			sendReport(report)
 			nextID = report.ID + 1
 			continue
 		}
@@ -137,6 +195,6 @@ func (a *agentHandler) handleReportAck(frame link.Frame) error {
 		return err
 	}
 	a.host.reports.acknowledgeReports(lastID)
-	a.reportStart.Do(func() { a.workers.Go(func() { a.host.reports.sendReports(a.ctx, a.control) }) })
+	a.reportStart.Do(func() { a.workers.Go(func() { a.host.reports.sendReports(a.ctx, a.control, lastID) }) })
 	return nil
 }

@@ -1,6 +1,8 @@
 package event
 
 import (
+	"bytes"
+	"encoding/json"
 	"path"
 	"regexp"
 	"slices"
@@ -14,6 +16,21 @@ type Origin struct {
 	// Decoy is empty for an emulator.
 	Decoy string `json:"decoy"`
 	Cause Cause  `json:"cause,omitzero"`
+	// Report is zero unless a host has sent the event. AppendReportID sets it.
+	Report ReportID `json:"report,omitzero"`
+}
+
+// ReportID identifies the copies of a host's report.
+type ReportID struct {
+	Number uint64 `json:"number"`
+	// RepeatCount is the number of earlier agents to which the host may have sent it.
+	RepeatCount int `json:"repeat_count,omitempty"`
+}
+
+// AppendReportID returns a copy of encoded, an Activity in the encoding of the log, with id.
+func AppendReportID(encoded []byte, id ReportID) []byte {
+	value, _ := json.Marshal(id) // It has only numbers.
+	return slices.Concat(bytes.TrimSuffix(encoded, []byte("}\n")), []byte(`,"report":`), value, []byte("}\n"))
 }
 
 // GetOrigin implements Activity.

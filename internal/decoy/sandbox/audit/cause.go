@@ -79,10 +79,14 @@ func (t *CauseTracker) labelRunningRequests() {
 		return
 	}
 	for _, pid := range t.processes.listProcesses() {
-		if request := t.takeRequestLocked(strings.Split(strings.TrimSuffix(t.processes.ReadFile(fmt.Sprint(pid, "/cmdline")), "\x00"), "\x00")); request != nil {
+		if request := t.takeRequestLocked(splitCommandLine(t.processes.ReadFile(fmt.Sprint(pid, "/cmdline")))); request != nil {
 			t.labels[pid] = request
 		}
 	}
+}
+
+func splitCommandLine(text string) []string {
+	return strings.Split(strings.TrimSuffix(text, "\x00"), "\x00")
 }
 
 // beginCause makes next the latest cause. If isData is true, the processes that can read it get it as their label.
@@ -111,7 +115,7 @@ func (t *CauseTracker) beginCause(next *cause, isData bool) {
 	t.latest = next
 }
 
-// labelRequest takes the host's id of a session leader that is starting a program, and labels it if an exec request has its arguments.
+// labelRequest takes the host's id of a thread, and labels it if an exec request has its arguments.
 func (t *CauseTracker) labelRequest(threadID int, arguments []string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

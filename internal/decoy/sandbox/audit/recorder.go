@@ -214,8 +214,13 @@ func (r *Recorder) attributeWrite(file *os.File, processID int) writtenFile {
 	r.mutex.Lock()
 	started := r.recentPrograms[processID]
 	r.mutex.Unlock()
+	mayPrecedeWatch := started.cause == nil && time.Since(r.startTime) < settleDelay
+	if mayPrecedeWatch {
+		commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", processID)) // empty if it has exited
+		r.options.Causes.labelRequest(processID, splitCommandLine(string(commandLine)))
+	}
 	origin := r.buildOrigin(r.options.Causes.findCause(processID, started.cause))
-	if started.cause == nil && time.Since(r.startTime) < settleDelay && r.options.Causes.processes.convertThreadID(processID) == 0 {
+	if mayPrecedeWatch && r.options.Causes.processes.convertThreadID(processID) == 0 {
 		origin.Cause.Input = 0 // It may be a replay's program, which has started before the recording.
 	}
 	return writtenFile{File: file, origin: origin, urls: started.urls, hasWriter: true}
