@@ -200,6 +200,30 @@ func TestKnownIssueOfRowsThatNoRecordHolds(t *testing.T) {
 	}
 }
 
+func TestRecordsFailForALockedTableOfAriaThatHasALog(t *testing.T) {
+	t.Parallel()
+	database := startRecordedDatabase(t, startMachine(t, newDatabaseOptions(t, "mysql")), "mysql")
+	database.runStatements("CREATE TABLE v (a int) ENGINE=Aria", "INSERT INTO v VALUES (1)")
+	takeSnapshot(t, database.slot)
+	database.runStatements("LOCK TABLES v WRITE", "INSERT INTO v VALUES (2)")
+	database.expectFailure("volatile")
+}
+
+func TestRecordsContinueBesideTablesWithoutALogThatAreNotWritten(t *testing.T) {
+	t.Parallel()
+	database := startRecordedDatabase(t, startMachine(t, newDatabaseOptions(t, "mysql")), "mysql")
+	database.runStatements("CREATE TABLE m (v int KEY) ENGINE=MyISAM", "CREATE TABLE a (v int KEY) ENGINE=Aria TRANSACTIONAL=0")
+	database.takeRecord()
+	for index, table := range []string{"m", "a", "m", "a"} {
+		database.runStatements(fmt.Sprintf("INSERT INTO %s VALUES (%d)", table, index))
+		database.expectFailure("volatile")
+		database.data = takeSnapshot(t, database.slot).Bytes()
+		database.runStatements(fmt.Sprintf("CREATE OR REPLACE TABLE t SELECT count(*) AS v FROM %s", table))
+		database.takeRecord()
+	}
+	expectMatch(t, database.queryRestoredSlot(database.machine, "SELECT sum(m.v + a.v + t.v) + @@warning_count FROM m, a, t"), "^20$")
+}
+
 // A record sees only the present value of the setting. MariaDB then loses the row as it would in a power loss.
 func TestKnownIssueOfAnAsynchronousCommitWhoseSettingIsUndoneAtOnce(t *testing.T) {
 	t.Parallel()

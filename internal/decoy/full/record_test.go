@@ -220,6 +220,22 @@ func TestRecordsHaveWritesWithoutANewChangeTimeOrAnEvent(t *testing.T) {
 	}
 }
 
+// A scan stops reading a large file once its mapping has ended, but not before.
+func TestRecordsHaveEachMappingOfALargeFile(t *testing.T) {
+	t.Parallel()
+	shell := startRecordedShell(t, startMachine(t, Options{}), 0)
+	shell.startPython(`file = open("/tmp/f", "wb"); file.truncate(2 << 20); file.close(); import ctypes
+libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p`, `if index % 3 == 0: file = os.open("/tmp/f", os.O_RDWR); address = libc.mmap(None, 4096, 3, 1, file, 0); os.close(file)
+	ctypes.string_at(address, 1); ctypes.memmove(address, b"%8d" % index, 8)
+	if index % 3 == 2: libc.munmap(ctypes.c_void_p(address), 4096)`)
+	for index := range 9 {
+		if shell.runPythonStep(); shell.takeRecord() == 0 || shell.takeRecord() != 0 {
+			t.Fatalf("the write %d has not had exactly one record", index)
+		}
+	}
+	expectMatch(t, shell.runOnRestoredSlot("head -c 8 /tmp/f"), "^ +8$")
+}
+
 // startPython runs step with an index at each runPythonStep.
 func (s *recordedShell) startPython(setup, step string) {
 	s.startCommand(fmt.Sprintf("python3 -uc 'import mmap, os, sys, threading\n%s\nfor index, _ in enumerate(sys.stdin):\n\t%s\n\tprint(\"done\")'", setup, step))
@@ -298,6 +314,19 @@ func TestRecordsHaveEachWriteToAnUpload(t *testing.T) {
 		}
 		shell.expectWatch()
 		shell.expectRestoredFiles("after " + name)
+	}
+}
+
+// tmpfs gives a directory the change time of a file that it unlinks, which can repeat its previous one even with an exact clock.
+func TestRecordsSurviveShortLivedFiles(t *testing.T) {
+	t.Parallel()
+	shell := startRecordedShell(t, startMachine(t, Options{Limits: Limits{CPUPercent: 400}}), 0)
+	shell.startPython(`def churn(index):
+	for step in range(index % 200): os.close(os.open(f"/run/lock/{index}", os.O_CREAT)); os.unlink(f"/run/lock/{index}")`,
+		`threading.Thread(target=churn, args=(index,)).start()`)
+	for range 1000 {
+		shell.runPythonStep()
+		shell.takeRecord()
 	}
 }
 

@@ -36,6 +36,7 @@ func BenchmarkShellRecord(b *testing.B) {
 	for _, setup := range [][2]string{
 		{"small", ":"},
 		{"10000-files", "for d in /tmp/{1..100}; do mkdir $d; (cd $d; touch {1..100}); done"},
+		{"50MB-once-mapped", "head -c 50M /dev/urandom >/tmp/large; " + mappedWrite + " /tmp/large"},
 		{"50MB", "head -c 50M /dev/urandom >/tmp/large"},
 	} {
 		for _, change := range [][2]string{{"none", ":"}, {"append", "echo x >>/tmp/f"}, {"create", "mktemp"}, {"append-to-large", "echo x >>/tmp/large"}} {

@@ -18,8 +18,8 @@ import (
 
 // scanState belongs to TakeChanges and Snapshot, whose calls must not overlap.
 type scanState struct {
-	// These are the parts of ListMappedFiles and ListSplicedFiles that the guest has.
-	mappedKeyCount, splicedKeyCount int
+	// unconfirmed has the lists of files of the requests that have failed, and so may not have reached the guest.
+	unconfirmed control.ScanOptions
 	// clockTick replaces that of the kernel, unless it is 0.
 	clockTick               time.Duration
 	hasTriedWatch, hasWatch bool
@@ -44,18 +44,16 @@ func (s *Sandbox) SetClockTick(tick time.Duration) { s.scans.clockTick = tick }
 
 // callScan completes options, which is part of the request that call sends.
 func (s *Sandbox) callScan(options *control.ScanOptions, call func() (control.Reply, error)) (control.Reply, error) {
-	mappedKeys, hasAllMapped := s.interceptor.ListMappedFiles()
-	splicedKeys, hasAllSpliced := s.interceptor.ListSplicedFiles()
-	options.MappedFiles, options.ReadsAllFiles = mappedKeys[s.scans.mappedKeyCount:], !hasAllMapped
-	options.SplicedFiles, options.VisitsAllFiles = splicedKeys[s.scans.splicedKeyCount:], !hasAllSpliced
+	options.MappedFiles, options.SplicedFiles = s.scans.unconfirmed.MappedFiles, s.scans.unconfirmed.SplicedFiles
+	s.interceptor.TakeFileLists(options)
 	options.ClockTick = int(s.scans.clockTick)
 	if !isKernelAtLeast(6, 13) { // From then, a change that follows a stat never repeats a change time.
 		options.ClockTick = max(options.ClockTick, 1)
 	}
 	defer s.group.BoostWeight()()
 	reply, err := call()
-	if err == nil {
-		s.scans.mappedKeyCount, s.scans.splicedKeyCount = len(mappedKeys), len(splicedKeys)
+	if s.scans.unconfirmed = *options; err == nil {
+		s.scans.unconfirmed.MappedFiles, s.scans.unconfirmed.SplicedFiles = nil, nil
 	}
 	return reply, err
 }
@@ -103,10 +101,10 @@ func (s *Sandbox) TakeChanges(ctx context.Context, request ScanRequest) ([]byte,
 // scanFiles returns ErrWoken if its changes need those of another scan.
 func (s *Sandbox) scanFiles(request ScanRequest, changes *bytes.Buffer) error {
 	request.MaxBytes -= changes.Len()
-	sent, mappedCount := control.TakeChanges{ScanOptions: request.getOptions(), NeedsInstant: request.HasDatabase, Uploads: s.takeUploads()}, s.countMappedFiles()
+	sent := control.TakeChanges{ScanOptions: request.getOptions(), NeedsInstant: request.HasDatabase, Uploads: s.takeUploads()}
 	reply, err := s.callScan(&sent.ScanOptions, func() (control.Reply, error) { return s.control.call(s.ctx, &sent) })
 	// A file that was mapped meanwhile may differ from the instant of the others.
-	isUnstable := reply.ScanState&control.IsUnstable != 0 || request.HasDatabase && mappedCount != s.countMappedFiles()
+	isUnstable := reply.ScanState&control.IsUnstable != 0 || request.HasDatabase && s.interceptor.HasNewMappings()
 	if changes.WriteString(reply.Text); reply.PendingSize > 0 {
 		changes.Grow(min(reply.PendingSize, request.MaxBytes) + bytes.MinRead)
 		_, err = s.control.saveFiles(s.ctx, &control.WriteChanges{}, changes)
@@ -123,11 +121,6 @@ func (s *Sandbox) scanFiles(request ScanRequest, changes *bytes.Buffer) error {
 		return ErrWoken
 	}
 	return nil
-}
-
-func (s *Sandbox) countMappedFiles() int {
-	keys, _ := s.interceptor.ListMappedFiles()
-	return len(keys)
 }
 
 // Snapshot writes a series of control.FileChange that creates all files that are in no layer, for use inside RunFrozen.

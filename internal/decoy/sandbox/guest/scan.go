@@ -25,8 +25,11 @@ const (
 // scanState is the guest's part in records and snapshots.
 type scanState struct {
 	// baseline is nil before the first scan.
-	baseline                  *scanner
-	mappedFiles, splicedFiles map[uint64]bool
+	baseline *scanner
+	// mappedFiles has, for each key, the requestCount at its latest mapping.
+	mappedFiles  map[uint64]uint64
+	requestCount uint64
+	splicedFiles map[uint64]bool
 	// watch is optional.
 	watch *fileWatch
 }
@@ -48,6 +51,8 @@ type node struct {
 	checkedPass uint64
 	// mappingKey stands for a regular file in the lists of control.ScanOptions.
 	mappingKey uint64
+	// endedMapping is the latest value in mappedFiles at which the file had no writer.
+	endedMapping uint64
 	// size is that of a regular file. uploaderPID is not 0 while its scans rely on the offsets of that SFTP server.
 	size        int64
 	uploaderPID int
@@ -78,8 +83,9 @@ type scanner struct {
 // scanPass is the state of the current scan.
 type scanPass struct {
 	control.ScanOptions
-	mappedFiles, splicedFiles map[uint64]bool
-	watch                     *fileWatch
+	mappedFiles  map[uint64]uint64
+	splicedFiles map[uint64]bool
+	watch        *fileWatch
 	// uploadOffsets has those of control.TakeChanges.Uploads, by PID.
 	uploadOffsets map[int]int64
 	needsInstant  bool
@@ -115,10 +121,11 @@ func (s *scanState) dropBaseline() {
 func (g *guest) beginScan(options control.ScanOptions) *scanner {
 	state := &g.scans
 	if state.mappedFiles == nil {
-		state.mappedFiles, state.splicedFiles = map[uint64]bool{}, map[uint64]bool{}
+		state.mappedFiles, state.splicedFiles = map[uint64]uint64{}, map[uint64]bool{}
 	}
+	state.requestCount++
 	for _, key := range options.MappedFiles {
-		state.mappedFiles[key] = true
+		state.mappedFiles[key] = state.requestCount
 	}
 	for _, key := range options.SplicedFiles {
 		state.splicedFiles[key] = true

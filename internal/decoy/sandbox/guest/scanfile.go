@@ -49,6 +49,9 @@ func (s *scanner) scanFile(parent *openDirectory, name string, status *unix.Stat
 		}
 		known.mappingKey = control.GetBirthKey(&extended)
 	}
+	if s.mayBeMapped(known) && status.Size >= minProbedSize && hasNoWriter(descriptor) {
+		known.endedMapping = s.mappedFiles[known.mappingKey] // This read is the last for that mapping.
+	}
 	s.emitEntry(known, entry)
 	if delete(s.volatileTables, known); isVolatileTable(descriptor, parent.name, name) {
 		s.volatileTables[known] = true
@@ -61,6 +64,20 @@ func (s *scanner) scanFile(parent *openDirectory, name string, status *unix.Stat
 		return err
 	}
 	return nil
+}
+
+// minProbedSize spares most files hasNoWriter, during which a program's open with O_NONBLOCK would fail.
+const minProbedSize = 1 << 20
+
+func (s *scanner) mayBeMapped(known *node) bool {
+	return s.mappedFiles[known.mappingKey] > known.endedMapping
+}
+
+// hasNoWriter reports whether no descriptor or mapping can write to the file. It is false for that of another user than root.
+func hasNoWriter(descriptor int) bool {
+	_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_RDLCK)
+	_, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_UNLCK)
+	return err == nil
 }
 
 // compareBlocks treats a block of zeros as a hole. It skips prefixSize bytes, a multiple of blockSize.

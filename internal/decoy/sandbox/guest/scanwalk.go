@@ -72,15 +72,16 @@ func (s *scanner) scanEntry(parent *openDirectory, name string) (*node, error) {
 	}
 	changeTime := s.roundTime(status.Ctim)
 	isChanged := changeTime != known.changeTime || known.isRecent || s.isNewInSnapshot(known)
-	isRecent := s.ClockTick != 0 && changeTime >= s.tickTime && changeTime <= time.Now().UnixNano() // The clock may have been set back.
+	// Even with an exact clock, a link or an unlink can repeat the change time of its directory. A rename cannot.
+	isRecent := (s.ClockTick != 0 || fileType == unix.S_IFDIR) && changeTime >= s.tickTime && changeTime <= time.Now().UnixNano() // The clock may have been set back.
 	if fileType == unix.S_IFDIR || s.needsInstant {
-		s.needsPass, s.needsTick = s.needsPass || changeTime != known.changeTime, s.needsTick || isRecent
+		s.needsPass, s.needsTick = s.needsPass || changeTime != known.changeTime, s.needsTick || isRecent && s.ClockTick != 0
 	}
 	var err error
 	switch {
 	case fileType == unix.S_IFDIR:
 		err = s.scanDirectory(parent, name, &status, known, isChanged)
-	case fileType == unix.S_IFREG && (isChanged || s.ReadsAllFiles || s.mappedFiles[known.mappingKey] || known.uploaderPID != 0):
+	case fileType == unix.S_IFREG && (isChanged || s.ReadsAllFiles || s.mayBeMapped(known) || known.uploaderPID != 0):
 		err = s.scanFile(parent, name, &status, known)
 	case isChanged:
 		err = s.scanSpecialFile(parent, name, &status, known)

@@ -74,7 +74,7 @@ func (s *scanner) canSkipFiles() bool {
 
 // mayLackEvents reports whether a program can change known without an event.
 func (s *scanner) mayLackEvents(known *node) bool {
-	return s.mappedFiles[known.mappingKey] || s.splicedFiles[known.mappingKey]
+	return s.mayBeMapped(known) || s.splicedFiles[known.mappingKey]
 }
 
 // mayHaveChanged reports whether a pass with canSkipFiles must visit known, for its own sake or that of a file below it.

@@ -11,7 +11,7 @@ import (
 )
 
 // maxMappingKeyCount keeps both lists within one request to the guest.
-const maxMappingKeyCount = 8 << 10
+const maxMappingKeyCount, maxTotalKeyCount = 8 << 10, 1 << 20
 
 // fileList has the files that programs could have written in a way that a scan would miss.
 type fileList struct {
@@ -19,6 +19,8 @@ type fileList struct {
 	keys         []uint64
 	isListed     map[uint64]bool
 	isIncomplete bool
+	// totalCount bounds the guest's memory for the keys.
+	totalCount int
 }
 
 // addFile precedes a call with descriptor. It ignores the protection of a mapping, which mprotect can change.
@@ -41,28 +43,36 @@ func (m *fileList) addFile(pid uint32, descriptor int32) {
 	for _, key := range []uint64{file.Ino, control.GetBirthKey(&file)} {
 		switch {
 		case m.isListed[key] && err == nil:
-		case err != nil || len(m.keys) == maxMappingKeyCount:
+		case err != nil || len(m.keys) == maxMappingKeyCount || m.totalCount == maxTotalKeyCount:
 			m.isIncomplete = true
 		default:
 			if m.isListed == nil {
 				m.isListed = map[uint64]bool{}
 			}
-			m.keys, m.isListed[key] = append(m.keys, key), true
+			m.keys, m.isListed[key], m.totalCount = append(m.keys, key), true, m.totalCount+1
 		}
 	}
 }
 
-func (m *fileList) listKeys() (keys []uint64, isComplete bool) {
+func (m *fileList) takeKeys(earlierKeys []uint64) (keys []uint64, isComplete bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.keys, !m.isIncomplete
+	keys, m.keys, m.isListed = append(earlierKeys, m.keys...), nil, nil
+	m.isIncomplete = m.isIncomplete || len(keys) > maxMappingKeyCount
+	return keys[:min(len(keys), maxMappingKeyCount)], !m.isIncomplete
 }
 
-// ListMappedFiles returns a list that only grows: control.ScanOptions.MappedFiles since the start.
-func (h *Handler) ListMappedFiles() (keys []uint64, isComplete bool) {
-	keys, isComplete = h.mappings.listKeys()
-	return keys, isComplete && h.isListening.Load()
+// TakeFileLists adds the files of the calls since its previous one to options.
+func (h *Handler) TakeFileLists(options *control.ScanOptions) {
+	mappedKeys, hasAllMapped := h.mappings.takeKeys(options.MappedFiles)
+	splicedKeys, hasAllSpliced := h.splices.takeKeys(options.SplicedFiles)
+	options.MappedFiles, options.ReadsAllFiles = mappedKeys, !hasAllMapped || !h.isListening.Load()
+	options.SplicedFiles, options.VisitsAllFiles = splicedKeys, !hasAllSpliced
 }
 
-// ListSplicedFiles is ListMappedFiles for control.ScanOptions.SplicedFiles.
-func (h *Handler) ListSplicedFiles() (keys []uint64, isComplete bool) { return h.splices.listKeys() }
+// HasNewMappings reports whether TakeFileLists would add a mapped file.
+func (h *Handler) HasNewMappings() bool {
+	h.mappings.mutex.Lock()
+	defer h.mappings.mutex.Unlock()
+	return len(h.mappings.keys) > 0
+}
