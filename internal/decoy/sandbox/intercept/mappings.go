@@ -3,6 +3,7 @@ package intercept
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -57,7 +58,7 @@ func (m *fileList) addFile(pid uint32, descriptor int32) {
 func (m *fileList) takeKeys(earlierKeys []uint64) (keys []uint64, isComplete bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	keys, m.keys, m.isListed = append(earlierKeys, m.keys...), nil, nil
+	keys, m.keys, m.isListed = slices.Concat(earlierKeys, m.keys), nil, nil
 	m.isIncomplete = m.isIncomplete || len(keys) > maxMappingKeyCount
 	return keys[:min(len(keys), maxMappingKeyCount)], !m.isIncomplete
 }
