@@ -258,3 +258,12 @@ func TestVisitIsRefusedAfterItsServerHasRestarted(t *testing.T) {
 	expectEqual(t, reader.runRedis("SET other value"), "+OK")
 	expectEqual(t, reader.runRedis("GET other"), "$5")
 }
+
+// The cheap server reports its own user without EVAL, and the full one does not.
+func TestHandoffVerifiesWhatAWriterReadBeforeItsWrite(t *testing.T) {
+	t.Parallel()
+	v := startRedisVisit(t, "^ACL")
+	expectContains(t, v.sendAndHalfClose(t, "ACL LIST\r\nRPUSH list a\r\n"), "-eval")
+	v.waitForCloses()
+	expectContains(t, v.runRedis(countList), "-NOPERM")
+}

@@ -17,8 +17,8 @@ import (
 
 // excerptReads is what one handoff knows about those reads.
 type excerptReads struct {
-	// hasEvidentWrite is set by the first input that is not read-only. The replies before it are replayed only
-	// for what their inputs may hide, and are not compared, as those of a visit without writes are not.
+	// hasEvidentWrite is set by the first input that is not read-only. The connections before that one are replayed
+	// only for what their inputs may hide, and are not compared, as those of a visit without writes are not.
 	hasEvidentWrite bool
 	// verified has the connections that only read, and have been replayed since the latest write.
 	verified map[[sha256.Size]byte]bool

@@ -115,6 +115,8 @@ type excerptReplay struct {
 	// expected and actual have the unverified output by channel. outputSize is that of actual.
 	expected, actual map[uint32][]protocol.Message
 	outputSize       int
+	// divergence is the first, which counts once the visit has an evident write.
+	divergence error
 }
 
 // openConnection returns one that lasts until finishReplay or the end of ctx.
@@ -175,10 +177,13 @@ func (e *excerptReplay) verifyReply(ctx context.Context, channel uint32, command
 	if err != nil {
 		return err
 	}
-	if divergence := e.verifier.Compare(verify.Exchange{Command: command, Expected: e.expected[channel], Actual: reply}); divergence != nil && e.visit.reads.hasEvidentWrite {
+	if divergence := e.verifier.Compare(verify.Exchange{Command: command, Expected: e.expected[channel], Actual: reply}); divergence != nil && e.divergence == nil {
 		if isVolatile, err := e.isVolatileRead(ctx, command); !isVolatile {
-			return errors.Join(fmt.Errorf("%w: the reply to %.200q differs: %s", session.ErrEarlierDivergence, command, divergence.Diff), err)
+			e.divergence = errors.Join(fmt.Errorf("%w: the reply to %.200q differs: %s", session.ErrEarlierDivergence, command, divergence.Diff), err)
 		}
+	}
+	if e.divergence != nil && e.visit.reads.hasEvidentWrite {
+		return e.divergence
 	}
 	delete(e.expected, channel)
 	return nil

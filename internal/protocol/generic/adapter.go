@@ -104,9 +104,13 @@ func (p *requestParser) ParseMessage(reader *bufio.Reader) (protocol.Message, er
 
 func (a *adapter) Connect(_ context.Context, socket net.Conn, server protocol.Server) (protocol.Conn, error) {
 	current, addresses := a.newReplyScanner(), newLinkAddresses(socket, server.Binding)
+	// A terminal echoes each key, and a pause after one digit would stand out.
+	mayEndInAddress := func(data []byte) bool {
+		return a.framing.Reply.Type != FrameLengthPrefix && addresses.mayEndInAddress(data, a.framing.Request.Telnet)
+	}
 	conn := wire.NewConn(socket, protocol.Output, bufferSize, wire.ParserFunc(func(reader *bufio.Reader) (protocol.Message, error) {
 		output, ended, err := readPiece(reader, current, 1, new([]byte))
-		for size := 0; !ended && size < len(output.Data) && len(output.Data) < pieceSize && a.framing.Reply.Type != FrameLengthPrefix && addresses.mayEndInAddress(output.Data); {
+		for size := 0; !ended && size < len(output.Data) && len(output.Data) < pieceSize && mayEndInAddress(output.Data); {
 			size = len(output.Data)
 			_ = socket.SetReadDeadline(time.Now().Add(addressTimeout)) // It fails only after a close, which the next read reports.
 			output, ended, err = readPiece(reader, current, size+1, new(output.Data))

@@ -41,9 +41,13 @@ func newLinkAddresses(socket net.Conn, binding protocol.Binding) linkAddresses {
 }
 
 // mayEndInAddress reports whether replaceAddresses could change the end of data once more has arrived.
-func (a linkAddresses) mayEndInAddress(data []byte) bool {
+// With needsSeparator, the digits of an address's first part do not count.
+func (a linkAddresses) mayEndInAddress(data []byte, needsSeparator bool) bool {
 	const maxSize = len("255,255,255,255,255,255")
 	numbers := string(lastNumbers.Find(data[max(len(data)-maxSize-1, 0):]))
+	if needsSeparator && !strings.ContainsAny(numbers, ".,") {
+		return false
+	}
 	for address := range a {
 		if numbers != "" && len(numbers) <= maxSize && (strings.HasPrefix(address, numbers) || strings.HasPrefix(numbers, address)) {
 			return true

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/protocol"
@@ -55,6 +56,24 @@ func TestAddressThatSpansReadsIsReplaced(t *testing.T) {
 			message, err := conn.Read()
 			if text += string(message.Data); err != nil || !strings.HasPrefix(expected, text) {
 				t.Fatalf("the reply is %q (error %v), expected %q", text, err, expected)
+			}
+		}
+	})
+}
+
+func TestEchoOfADigitDoesNotWaitForAnAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		agent, decoy := net.Pipe()
+		defer decoy.Close()
+		framing := Framing{Greeting: true, Request: Frame{Type: FrameLine, Telnet: true}, Reply: Frame{Type: FrameLine}}
+		conn, err := New(framing).Connect(t.Context(), linkConn{agent}, protocol.Server{Binding: protocol.Binding{Target: netip.MustParseAddrPort("203.0.113.9:23")}})
+		testenv.RequireNoError(t, err)
+		defer conn.Close()
+		startTime := time.Now()
+		for _, key := range "10.1" {
+			go func() { _, _ = io.WriteString(decoy, string(key)) }() // Read reports a failure.
+			if echo, err := conn.Read(); string(echo.Data) != string(key) || time.Since(startTime) > 0 {
+				t.Fatalf("the echo of %q is %q after %s, with the error %v", key, echo.Data, time.Since(startTime), err)
 			}
 		}
 	})
