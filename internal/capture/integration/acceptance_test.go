@@ -8,6 +8,7 @@ import (
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/transport"
+	"decoysplice/internal/cluster/pki"
 )
 
 func TestAcceptanceOutlastsItsNodes(t *testing.T) {
@@ -44,5 +45,18 @@ func TestAcceptanceIsOnEveryNodeBeforeItIsConfirmed(t *testing.T) {
 		if actual := member.RequestStatus(transport.OperationStatus).AcceptanceTime; actual.IsZero() || !actual.Equal(expected) {
 			t.Errorf("%s has the acceptance time %v, expected %v", member.Name, actual, expected)
 		}
+	}
+}
+
+// A node that hears of a release first finds no loss left when the operator's request arrives.
+func TestAnnouncedReleaseCarriesItsAcceptance(t *testing.T) {
+	cluster := startCluster(t, fastRepair, "a", "b")
+	expected, announcer := time.Now().Round(0), cluster.Nodes[0]
+	var released record.BatchSet
+	released.Add(record.BatchID{Number: 1})
+	status, err := transport.RequestStatus(t.Context(), announcer.Credentials.ClientConfig(pki.RoleCapture), cluster.ListCaptures()[1].Node,
+		transport.Request{Operation: transport.OperationRelease, Batches: released, AcceptanceTime: expected})
+	if err != nil || !status.AcceptanceTime.Equal(expected) {
+		t.Errorf("the node has the acceptance time %s (error %v), expected %s", status.AcceptanceTime, err, expected)
 	}
 }

@@ -46,12 +46,13 @@ func (a *announcer) sendChanges(ctx context.Context, batches record.BatchSet) (m
 // sendAnnouncement returns the incarnations of the peers that have received batches and
 // are not retiring.
 func (a *announcer) sendAnnouncement(ctx context.Context, batches record.BatchSet) (incarnations []uint64) {
+	request := transport.Request{Operation: a.operation, Batches: batches, ChangeIndex: a.changeIndex, AcceptanceTime: a.node.auditor.getAcceptanceTime()}
 	machines := []string{a.node.options.Self.Machine}
 	for _, peer := range a.node.listPeers() {
 		if len(incarnations) == replica.CopyCount || slices.Contains(machines, peer.Machine) {
 			continue
 		}
-		status, err := transport.RequestStatus(ctx, a.node.clientTLS, peer, transport.Request{Operation: a.operation, Batches: batches, ChangeIndex: a.changeIndex})
+		status, err := transport.RequestStatus(ctx, a.node.clientTLS, peer, request)
 		if err == nil && !status.Retiring && !status.HasFailedDisk {
 			machines, incarnations = append(machines, peer.Machine), append(incarnations, status.Incarnation)
 		}

@@ -39,6 +39,7 @@ func (n *Node) describeBatches(status *transport.Status, batches record.BatchSet
 	status.Held, status.Expired = n.store.SelectHeld(batches), n.store.SelectExpired(batches)
 	n.auditor.mutex.Lock()
 	releases := n.auditor.manifest.Releases.SelectBatches(batches)
+	status.AcceptanceTime = n.auditor.manifest.AcceptanceTime // It must be as recent as the releases.
 	n.auditor.mutex.Unlock()
 	releases.ReleaseBatches(status.Expired)
 	if status.Released = releases.ListReleased(); len(releases) > 1 {
