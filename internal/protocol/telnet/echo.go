@@ -16,12 +16,19 @@ const (
 	acceptMark = "\x1b[?2004l\r"
 )
 
+// promptEnds has those of bash's own prompts. After another one, the echo is sent.
+var promptEnds = []string{"# ", "$ ", "> "}
+
 // echoFilter hides a terminal's echo from a client that has refused it. The terminal itself keeps
 // its echo, by which decoys find the prompts between lines that were typed ahead.
 type echoFilter struct {
 	// lineStarts has the start of the echo of each recent line. The last one is being typed if isOpen is set.
 	lineStarts [][]byte
 	isOpen     bool
+	// laterCount is the number of lines that began after the latest prompt. Its echo is of the first of them, or of an earlier one.
+	laterCount int
+	// lacksPrompt is set from an echo or a command's output until the next prompt. Output that repeats a line is then no echo.
+	lacksPrompt bool
 	// isInEcho is set within the echo of a line, and followsEcho from its end until the next output.
 	isInEcho, followsEcho bool
 }
@@ -29,6 +36,7 @@ type echoFilter struct {
 func (f *echoFilter) observeKeys(input protocol.Message) {
 	if !f.isOpen {
 		f.lineStarts = append(f.lineStarts[max(len(f.lineStarts)-lineStartLimit, 0):], nil)
+		f.laterCount++
 	}
 	start := &f.lineStarts[len(f.lineStarts)-1]
 	for _, key := range input.Data {
@@ -44,7 +52,11 @@ func (f *echoFilter) observeKeys(input protocol.Message) {
 
 // startsEcho is false for the output of a command, which is Opaque too once the user has turned the echo off.
 func (f *echoFilter) startsEcho(data []byte) bool {
-	return bytes.HasPrefix(data, []byte(scrolledEchoPrefix)) || slices.ContainsFunc(f.lineStarts, func(start []byte) bool {
+	if f.lacksPrompt {
+		return false
+	}
+	candidates := f.lineStarts[:max(len(f.lineStarts)-max(f.laterCount-1, 0), 0)]
+	return bytes.HasPrefix(data, []byte(scrolledEchoPrefix)) || slices.ContainsFunc(candidates, func(start []byte) bool {
 		text, _, _ := bytes.Cut(data, []byte(scrolledEchoPrefix))
 		return len(start) > 0 && (bytes.HasPrefix(text, start) || bytes.HasPrefix(start, text))
 	})
@@ -59,6 +71,9 @@ func (f *echoFilter) filterOutput(output protocol.Message) (data []byte) {
 	isEcho := output.Has(protocol.Opaque) && (f.isInEcho || f.startsEcho(data))
 	f.followsEcho = isEcho && bytes.HasSuffix(data, []byte("\n"))
 	f.isInEcho = isEcho && !f.followsEcho
+	if f.lacksPrompt = isEcho || !slices.ContainsFunc(promptEnds, func(end string) bool { return bytes.HasSuffix(data, []byte(end)) }); !f.lacksPrompt {
+		f.laterCount = 0
+	}
 	switch {
 	case isEcho && bytes.HasSuffix(data, []byte("^C")): // Readline prints that in any case.
 		return []byte("^C")

@@ -192,6 +192,10 @@ func TestShellOfARefusingClientHasNoEcho(t *testing.T) {
 			{"true " + strings.Repeat("x", 200) + "\r\n", "\r<xxxx\r\n", "# ", "# "},
 			// After `stty -echo`, a decoy takes the first line of output for echo.
 			{"echo echo\r\n", "echo\r\n", "# ", "echo\r\n# "},
+			{"cat\r\n", "", "", ""},
+			{"hello\r\n", "hello\r\n", "# ", "hello\r\n# "},
+			{"read -s -p name: a; echo $a\r\n", "read -s -p name: a; echo $a\r\n", "name:", "name:"},
+			{"hello\r\n", "hello\r\n", "# ", "hello\r\n# "},
 		} {
 			s.runSteps(step{test.keys, ""})
 			testenv.RequireNoError(t, s.conn.Write(protocol.Message{Channel: shellChannel, Kind: shell.KindData, Flags: protocol.Opaque, Data: []byte(test.echo)},
