@@ -1,6 +1,6 @@
 # triage-1: a script is not recorded if it is overwritten within a second
 
-State: fixed
+State: fixed, except for a sourced script
 
 Found by an independent tester (a model). After `echo ... > a; sh a; > a`, no payload, export or count had the script.
 
@@ -15,13 +15,18 @@ A version whose change time is in the current clock tick is read again, since an
 | Report every named file at once | Rejected by reading: `chmod +x a` would record the mode before the change, and `tail log` in a loop would use up the visit's 2,000 versions |
 | Take every file of an interpreter for a script | Built first. A tester (a model) showed that `perl -ne ... list` in a loop over a growing file of 1.3 MB then used the visit's 64 MiB in 7 s |
 | Read each file at its close event | The event is asynchronous, so the next truncation can precede the read |
-| `FAN_OPEN_PERM` on the mounts, with an ignore mark for each unchanged file | Built later for reads; see below. It also covers `source`, but each first read of any file waits for the host, as in `grep -r` |
+| `FAN_OPEN_PERM` on the mounts, with an ignore mark for each unchanged file | Not built, but see the attempt below. It would also cover `source`, but each first open of any file would wait for the host, as in `grep -r` |
 
-**Sourced scripts.** `. ./a; > a` starts no program. In a slot with a shell, the first read of each version of a file now waits for the recorder (`FAN_ACCESS_PERM`, with an ignore mark that a write clears). If the reader is a shell, and the file is not its standard input, the recorder reads it first.
-Marking only some directories was rejected: `mkdir x; cd x` then outruns the mark. `/dev` is not watched, because an event opens its file, and fails the read if that is `/dev/tty`.
-A version that another program has read, without naming it, is not seen again when a shell sources it. A process that holds a write lease on a file can get an error from its first read (by reading).
-`BenchmarkRecording` took 113, 122 and 122 ms of CPU a slot before, and 123, 113 and 144 ms after, on six cores of a busy machine.
+**Remains.** `. ./a; > a` starts no program, so that version is neither recorded nor counted.
+
+**Failed attempt** (bdb81d79, undone). With `FAN_ACCESS_PERM` on a shell's mounts, and an ignore mark that a write clears, the first read of each version waited for the recorder. That recorded all sourced scripts of the tests, at no cost that `BenchmarkRecording` showed. A tester (a model) then found:
+
+- The kernel skips such an ignore mark while a file is open for writing, so each read of it took 370 to 630 µs instead of 3.
+- The event opens the file, which breaks a write lease: the reader got `SIGIO` and `EPERM`. Any permission event does that, so `FAN_OPEN_PERM` would too.
+- Its third fanotify group let 42 hosts, instead of 64, exhaust a user's 128.
+
+Left to try: a seccomp notification for a shell's `openat`, which opens nothing; or reading the pending small files at each `execve`, which covers a sourced script that starts a program.
 
 **Cost.** Up to 17 path lookups for each recorded program; see [the recording's cost](../recording.md#cost).
 
-**Tests.** `TestOverwrittenScriptsAreRecorded`, `TestReadsOfAGrowingFileAddNoVersions`.
+**Tests.** `TestOverwrittenScriptsAreRecorded`, `TestReadsOfAGrowingFileAddNoVersions`, and `TestKnownIssueOfASourcedScriptThatIsOverwritten` for the remainder.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -33,9 +32,6 @@ const unstartedLimit = 64
 // the processes that exist, and a later process inherits the label of its nearest ancestor.
 // Its zero value is ready, and it is safe for concurrent use.
 type CauseTracker struct {
-	// hasShell is set by the first session of a shell.
-	hasShell atomic.Bool
-
 	mutex  sync.Mutex
 	latest *cause
 	// processes is nil until a recording starts.
@@ -51,9 +47,6 @@ type CauseTracker struct {
 
 // SetSession attributes what follows to the login of binding.
 func (t *CauseTracker) SetSession(binding protocol.Binding) {
-	if binding.Protocol == shell.Protocol {
-		t.hasShell.Store(true)
-	}
 	t.beginCause(&cause{sessionID: binding.SessionID, Cause: event.Cause{Leg: binding.Leg}}, false)
 }
 

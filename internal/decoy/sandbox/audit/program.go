@@ -83,9 +83,6 @@ func (r *Recorder) addProgram(executable *os.File, threadID int) {
 	started := r.options.Causes.findCause(threadID, nil)
 	program.Origin = r.buildOrigin(started)
 	if !loginPrograms[strings.Join(program.Arguments, " ")] || !r.options.Causes.processes.isInSessionOfSSHD(threadID) {
-		if shellPath.MatchString(program.Path) {
-			r.watchReads()
-		}
 		r.addExecutedFile(&program, executable)
 		r.preserveInputFiles(&program, threadID)
 		r.queueProgram(program, threadID, started)

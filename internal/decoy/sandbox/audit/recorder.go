@@ -88,7 +88,6 @@ type Recorder struct {
 	mountPoints    sync.Map // mount id to path
 	readVersions   versionCache
 	executedHashes hashCache
-	readWatchOnce  sync.Once
 	// startOrigin is that of the files which a replay has written before watchTime.
 	startOrigin    event.Origin
 	openUpperLayer func() (*os.File, error)
@@ -155,10 +154,7 @@ func Start(options Options) (*Recorder, error) {
 			return nil, fmt.Errorf("watch the mount %q: %w", name, err)
 		}
 	}
-	if options.Causes.hasShell.Load() {
-		options.Causes.labelRunningRequests()
-		r.watchReads()
-	}
+	options.Causes.labelRunningRequests()
 	r.watchTime = GetFileClock()
 	return r, nil
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -23,6 +24,8 @@ const (
 	inputFileLimit = 16
 	pathFlags      = unix.O_PATH | unix.O_CLOEXEC
 )
+
+var shellPath = regexp.MustCompile(`/(?:(?:ba|da|a|k|z)?sh|busybox)$`)
 
 // openRegularFile takes the result of opening a path with pathFlags, which has no effect on a device or
 // a pipe. It returns nil for anything but a regular file on a mount that the recorder watches.

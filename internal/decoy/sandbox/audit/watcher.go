@@ -5,7 +5,6 @@ package audit
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -19,23 +18,38 @@ import (
 // watcher is shared by all recorders, because a user can have only 128 fanotify groups.
 // Programs have their own group, so that none waits behind another sandbox's writes.
 type watcher struct {
-	programGroup, readGroup, writeGroup int
-	recorders                           sync.Map // mount id to *Recorder
+	programGroup, writeGroup int
+	recorders                sync.Map // mount id to *Recorder
 	// writeMutex is held from each read of writeGroup until its events have been handled.
 	writeMutex sync.Mutex
 }
 
-var getWatcher = sync.OnceValues(func() (*watcher, error) {
+var sharedWatcher struct {
+	sync.Mutex
+	*watcher
+}
+
+// getWatcher tries again after an error, since other processes can hold the user's groups for a while.
+func getWatcher() (_ *watcher, err error) {
+	sharedWatcher.Lock()
+	defer sharedWatcher.Unlock()
+	if sharedWatcher.watcher == nil {
+		sharedWatcher.watcher, err = startWatcher()
+	}
+	return sharedWatcher.watcher, err
+}
+
+func startWatcher() (_ *watcher, err error) {
 	const flags = unix.FAN_CLOEXEC | unix.FAN_UNLIMITED_MARKS
 	const fileFlags = unix.O_RDONLY | unix.O_NONBLOCK | unix.O_NOATIME | unix.O_CLOEXEC
 	var w watcher
-	var programErr, readErr, writeErr error
-	// The process limits bound the queues of programs and reads.
-	const permissionFlags = flags | unix.FAN_CLASS_CONTENT | unix.FAN_REPORT_TID | unix.FAN_UNLIMITED_QUEUE
-	w.programGroup, programErr = unix.FanotifyInit(permissionFlags, fileFlags)
-	w.readGroup, readErr = unix.FanotifyInit(permissionFlags, fileFlags)
-	w.writeGroup, writeErr = unix.FanotifyInit(flags|unix.FAN_CLASS_NOTIF|unix.FAN_NONBLOCK, fileFlags)
-	if err := errors.Join(programErr, readErr, writeErr); err != nil {
+	// The process limits bound the queue of programs.
+	if w.programGroup, err = unix.FanotifyInit(flags|unix.FAN_CLASS_CONTENT|unix.FAN_REPORT_TID|unix.FAN_UNLIMITED_QUEUE, fileFlags); err == nil {
+		if w.writeGroup, err = unix.FanotifyInit(flags|unix.FAN_CLASS_NOTIF|unix.FAN_NONBLOCK, fileFlags); err != nil {
+			unix.Close(w.programGroup)
+		}
+	}
+	if err != nil {
 		return nil, fmt.Errorf("create the fanotify groups: %w", err)
 	}
 	go func() {
@@ -45,17 +59,12 @@ var getWatcher = sync.OnceValues(func() (*watcher, error) {
 	}()
 	go func() {
 		for {
-			readEvents(w.readGroup, func(file *os.File, threadID int) { go w.handleRead(file, threadID) })
-		}
-	}()
-	go func() {
-		for {
 			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(w.writeGroup), Events: unix.POLLIN}}, -1) // after a signal, the queue may be empty
 			w.handleQueuedWrites()
 		}
 	}()
 	return &w, nil
-})
+}
 
 // handleQueuedWrites returns once the recorders have each file that was closed before the call.
 func (w *watcher) handleQueuedWrites() {
@@ -91,32 +100,9 @@ func (w *watcher) handleProgram(executable *os.File, threadID int) {
 	allowAccess(w.programGroup, executable)
 }
 
-// handleRead runs while the thread waits in a read of file.
-func (w *watcher) handleRead(file *os.File, threadID int) {
-	defer file.Close()
-	if recorder, status := w.findRecorder(file); recorder != nil {
-		recorder.addRead(file, status, threadID)
-	}
-	allowAccess(w.readGroup, file)
-}
-
 func allowAccess(group int, file *os.File) {
 	response, _ := binary.Append(nil, binary.NativeEndian, unix.FanotifyResponse{Fd: int32(file.Fd()), Response: unix.FAN_ALLOW})
 	_, _ = unix.Write(group, response) // fails only if the thread was killed
-}
-
-// watchReads lasts as long as the mount of directory does.
-func (w *watcher) watchReads(directory *os.File) error {
-	return unix.FanotifyMark(w.readGroup, unix.FAN_MARK_ADD|unix.FAN_MARK_MOUNT, unix.FAN_ACCESS_PERM, int(directory.Fd()), "")
-}
-
-// ignoreReads lasts until the next write to file, unless isPermanent is true.
-func (w *watcher) ignoreReads(file *os.File, isPermanent bool) {
-	var flags uint = unix.FAN_MARK_ADD | unix.FAN_MARK_IGNORED_MASK
-	if isPermanent {
-		flags |= unix.FAN_MARK_IGNORED_SURV_MODIFY
-	}
-	_ = unix.FanotifyMark(w.readGroup, flags, unix.FAN_ACCESS_PERM, int(file.Fd()), "") // Otherwise the next read is an event too.
 }
 
 func (w *watcher) handleWrite(file *os.File, processID int) {
