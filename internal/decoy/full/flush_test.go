@@ -52,6 +52,13 @@ func TestSnapshotHasTheRowsOfADelayedInsert(t *testing.T) {
 	v.expectReply(mysql.Name, "first", "SELECT t.v + m.v FROM t, m", "33")
 }
 
+func TestSnapshotFailsAtFirstForALockedTableInASystemDatabase(t *testing.T) {
+	t.Parallel()
+	database := startRecordedDatabase(t, startMachine(t, newDatabaseOptions(t, mysql.Name)), mysql.Name)
+	database.runStatements("CREATE TABLE mysql.v (a int) ENGINE=MyISAM", "LOCK TABLES mysql.v WRITE", "INSERT INTO mysql.v VALUES (1)")
+	expectMatch(t, fmt.Sprint(database.slot.(decoy.SnapshotSlot).WriteSnapshot(t.Context(), true, io.Discard)), `"v" may be locked`)
+}
+
 func TestSnapshotBesideASessionHasUnloggedRows(t *testing.T) {
 	v := startServerVisit(t, postgres.Name)
 	v.expectReply(postgres.Name, "first", `CREATE SCHEMA "a'%s"; CREATE TABLE logged (v int);

@@ -130,8 +130,9 @@ func (mariaDBDialect) flush(session *sqlSession) error {
 			END FOR;
 			SET @wait_count = @wait_count + 1 + SLEEP(0.005);
 		END WHILE;
-		FOR d IN (SELECT schema_name FROM information_schema.SCHEMATA WHERE schema_name NOT IN ('information_schema', 'performance_schema', 'mysql', 'sys')) DO
-			FOR t IN (SELECT table_name, engine FROM information_schema.TABLES WHERE table_schema = d.schema_name AND table_type = 'BASE TABLE' AND engine NOT IN ('InnoDB', 'MEMORY')) DO
+		FOR d IN (SELECT schema_name FROM information_schema.SCHEMATA WHERE schema_name NOT IN ('information_schema', 'performance_schema')) DO
+			FOR t IN (SELECT table_name, engine FROM information_schema.TABLES WHERE table_schema = d.schema_name AND table_type = 'BASE TABLE' AND engine NOT IN ('InnoDB', 'MEMORY')
+				AND (d.schema_name NOT IN ('mysql', 'sys') OR engine = 'MyISAM')) DO
 				BEGIN
 					DECLARE EXIT HANDLER FOR ` + codeLockTimeout + ` IF t.engine = 'MyISAM' THEN SET @open_table = t.table_name; ELSE RESIGNAL; END IF;
 					EXECUTE IMMEDIATE CONCAT('FLUSH LOCAL TABLES "', REPLACE(d.schema_name, '"', '""'), '"."', REPLACE(t.table_name, '"', '""'), '"');

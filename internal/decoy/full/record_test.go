@@ -377,6 +377,19 @@ func TestKnownIssueOfALargeRestoredSlotWithoutABase(t *testing.T) {
 	(&recordLog{t: t, slot: shell.restoreSlot(shell.machine, shell.binding)}).expectFailure("budget")
 }
 
+// One byte would fit into a record, but the scan exceeds its budget for reading.
+func TestKnownIssueOfAScanThatReadsAWholeFileAfterAnAppend(t *testing.T) {
+	t.Parallel()
+	shell := startRecordedShell(t, startMachine(t, Options{Limits: Limits{CPUPercent: 400}}), 0)
+	// A scan reads 128 KiB from each start of data, so these 20 MiB count as 640 MiB.
+	shell.startPython(`file = os.open("/tmp/f", os.O_WRONLY | os.O_CREAT)`, `for block in range(5120): os.pwrite(file, b"\0", block << 17)`)
+	shell.runPythonStep()
+	shell.expectFailure("budget")
+	takeSnapshot(t, shell.slot)
+	shell.runCommand("echo >>/tmp/f")
+	shell.expectFailure("budget")
+}
+
 func TestRestoreRefusesHostileChanges(t *testing.T) {
 	t.Parallel()
 	shell := startRecordedShell(t, startMachine(t, Options{}), 0)
