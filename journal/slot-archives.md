@@ -1,5 +1,7 @@
 # Archives of slots
 
+Since [slots replicate their changes](slot-replication.md), an archive only replaces earlier records or cleans a visit that has fallen back. The marks and the flag below are what preceded that.
+
 Figures are from a 32-core AMD EPYC VM that other work kept at a load average of 35 to 120, so times are upper bounds.
 
 ## Problem
@@ -87,7 +89,7 @@ With 40 replayable SSH sessions in slots, in two alternating runs at a load aver
 | CPU time while all are idle | 164 and 165 ms/s | 206 and 212 ms/s, or 1.1 ms/s more for each slot |
 | CPU time for each pause and its two commands | 28 and 26 ms | 54 and 57 ms |
 
-A [scan](slot-replication.md#remaining-steps) would spare the snapshot after a command that has only read.
+[Records](slot-replication.md) have since replaced the snapshot after a pause, and the flag.
 
 **Evidence.** The model passed 2,000 seeds, in which it loses jobs and reports, abandons leases, and requires a copy 4.5 s after the last message and 10 s after the last fault. It fails without the flag, and without jobs for a slot with a lease. It also found [removed-slot](bugs/removed-slot.md). An independent checker recorded 1,157 visits with 16,426 confirmed writes through 57 faults, most of them losses of a full host. It found no older state, and no lost visit that had been idle for 6 s or gone for 4 s. 235 busy ones were lost. A run with `packet_splice`, 850 visits and 36 faults had the same result, with 129 busy ones.
 

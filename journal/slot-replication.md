@@ -1,8 +1,8 @@
 # Replicating a slot's writes before its output
 
-**State: designed and measured in parts, not built.** Today a slot's writes have one copy until its next [archive](slot-archives.md#saving-idle-connections), so a busy visit ends with its host ([journal-1](bugs/journal-1.md)). In four recorded runs of 5e986ed4, that was 119 of 3,124 visits. `TestKnownIssueOfABusyVisitThatEndsWithItsHost` shows it, and `visits_unarchived` counts the visits at risk.
+A slot's writes had one copy until its next [archive](slot-archives.md), so a busy visit ended with its host ([journal-1](bugs/journal-1.md), [trace-7](bugs/trace-7.md)). In four recorded runs of 5e986ed4, that was 119 of 3,124 visits.
 
-The goal: a write that an output confirms or shows is on two machines before that output, at the cost of one round trip and 2 ms in a small shell, and of no round trip in a handoff. Connections and programs may still end with their host. No visit ever gets an older state.
+The goal: a write that an output confirms or shows is on two machines before that output, at the cost of one round trip and 2 ms in a small shell, and of no round trip in a handoff. Connections and programs may still end with their host. No visit ever gets an older state. This page has the protocol. What a record holds is the matter of `decoy.RecordingSlot` and the scan behind it.
 
 ## Options
 
@@ -12,7 +12,7 @@ The goal: a write that an output confirms or shows is on two machines before tha
 | **The changed blocks, in a log beside the archive** | A scan, and after a write one append | Chosen |
 | A logging file system | One append, but every file operation is slower. It needs root | Not measured |
 
-## Measurements
+## Measurements before the design
 
 On an overlay over tmpfs, with Linux 7.3, by small programs outside the product. The 32-core AMD EPYC VM had a load average near 100, so times are medians of CPU time, from two runs of 21.
 
@@ -35,76 +35,80 @@ Reading and hashing 50 MiB in blocks of 4 KiB takes 12 to 14 ms with `maphash`, 
 
 **Wrong guesses.** The first design compared only inode, size and change time, and took the recorder's close events for the mapped files. The last three rows each make that a silent rollback. A lease probe of every file is exact only for mappings that still exist, and costs more than reading a small file.
 
-## The scan
-
-Process 1 keeps a **baseline**: for each entry of the upper layer, `/dev` and `/run`, its `stat` and a keyed `maphash` of each block. A scan walks as `archiveWriter` in `guest/save.go` does, but through descriptors as `filestate` does, since programs run meanwhile. It reads a regular file if
-
-1. its inode, size, change time or access time differs from the baseline;
-2. its change time was within 20 ms of the previous scan's start;
-3. it was open for writing when a scan last read it. Probe the lease *before* that read, and release it at once; or
-4. it has ever been mapped. The seccomp filter passes `mmap` with `MAP_SHARED` and without `MAP_ANONYMOUS` to package `intercept`, which reports the inode if the descriptor is writable. A sandbox without a listener reads all files.
-
-It then checks the change times of all directories, and walks again if one differs, since a rename can hide a file from a walk. The third round runs in `RunFrozen`. A file's contents may be newer than the output, so a job that writes without a pause forces no further round. A deleted file that is still open needs nothing, since no later login can reach it.
-
-A scan is **over budget** after 100 ms of CPU time, 8 MiB of changes, or any error. It then drops the baseline.
-
-## Stored format
-
-A **record** is one frame, or several that commit together, of the existing log format. Its number is the host's **sequence**, which never repeats within a slot. Its `Operations` are a version byte and `base` or `change`. Its `Payload` is compressed, and owners and proxies never read it.
-
-- A `base` is a snapshot in today's format. A slot sends one if it has no baseline: after a handoff, a failover, a restore or a resumption. A shell's has 3.4 kB.
-- A `change` has the `sandboxHeader` line if that has changed, and then the three trees of `control.ArchiveEntry`. An entry replaces the attributes of its path, and the path itself if the type or inode is new. A regular file's extents overwrite those ranges, after a truncation to `Size`. Two new modes, beside `ModeSubtree`, remove a path and punch a hole. Whiteouts and opaque directories are ordinary entries.
-
-A restore unpacks the archive or base, and applies the changes to the upper layer before the overlay is mounted. It shows a reboot. `restoreEntries` may trust paths only while it creates them, so a change resolves each with `RESOLVE_BENEATH` and `RESOLVE_NO_SYMLINKS`.
-
-`visit.State` gains four JSON keys, whose absence means today's state:
-
-| Field | Meaning |
-|---|---|
-| `Changes deltaLog` | The records after `FirstChange - 1`, up to `LastChange`. It is separate from `Log`, which `SoleWriter` still needs |
-| `FirstChange`, `LastChange` | `readLogPart` must number a lone tail from `FirstChange`. A new slot starts a new sequence |
-| `MarkedChange` | The highest sequence for which a session has fallen back. A base or archive clears `Writer` only if its sequence is at least that |
-
-An earlier build would ignore them, and restore the older archive. **So `visits.db` needs version 3**, which opens version 2 unchanged, and the link a new version. `listBlobs`, `getNextFrame`, the quota and the repairs must cover `Changes`.
-
 ## Protocol
 
-**Invariant:** if the visit is clean, then its archive or base and `Changes` have every write that a delivered output follows.
+**Invariant:** if the visit is clean, its archive or base and its changes have every write that a delivered output follows.
 
-1. `slotSession.Read` takes the outputs that are ready, and waits for a scan that starts after that. One scan serves all waiting sessions.
-2. It returns the scan's record, if any, as `KindDelta` on one of those legs. Each leg then gets a `KindDelta` with only the sequence, unless that is unchanged, and its outputs. These are ordinary outputs, so a takeover repeats them.
-3. The relay appends a record by a compare-and-swap on the slot and `LastChange`, which makes a repetition harmless. `AdmitOutput` waits until `LastChange` has reached the leg's sequence. A `base` needs only a higher sequence, and replaces the archive and `Changes`.
-4. If another proxy's record is 20 ms late, the relay fetches it from the host, which keeps the last 8 MiB. So no session depends on another's proxy, and the host needs no acknowledgment.
-5. **The fallback** is today's mark. A scan that is over budget takes a sequence, and has no record. For such a sequence, a record that the host no longer has, or `ErrFull`, the output waits until `MarkDirty` has raised `MarkedChange` to it. Until its next snapshot, such a slot scans nothing and keeps that sequence. Count that in a metric by its cause. A session no longer marks before its first output.
-6. A snapshot also sets the baseline, inside its freeze, and takes a sequence that it reports with the slot's generation. If the slot had a baseline, it first emits a last change. `SaveArchive` drops the records up to that sequence, and fails only if `MarkedChange` is higher or the slot has changed. The first record after a dirty visit's snapshot names that snapshot's sequence, and starts a new `Changes`, which counts once an archive with that sequence commits.
-7. So a snapshot flags no output and needs no idle session, and a busy visit that has fallen back becomes clean again. `snapshotgate` keeps only its budget. A job saves a visit that is dirty, or whose `Changes` exceed both 1 MiB and its archive.
-8. `SetRestoredSlot` also compares `LastChange`, so an append and a restore exclude each other. The old slot's next append then fails, and it is never answered again.
-9. In a handoff, the base is taken at the trigger's first output, and commits in the proposal that sets the slot. Let the tail of `Changes` hold 16 KiB, so that this takes no blob. `ClearDirtyMark` undoes it as it does an archive.
+1. **The host** (`changefeed`) reads a session's outputs ahead, and asks the slot for a record before it sends a batch. One scan serves all waiting sessions. A record is one zstd frame, cut into pieces of 256 KiB, and each piece takes the slot's next **sequence**. A session gets all pieces that it lacks, as ordinary outputs, so a takeover repeats them. The host keeps the last 4 MiB for that, and needs no acknowledgment.
+2. **The proxy's reader** (`slotarchive.Appender`) commits them before it gives the machine the outputs that follow. The link's window is the back pressure, and the latency that paces cheap replies includes the commit. An append is a compare-and-swap, so any session may repeat any record.
+3. **A write without a record** takes one sequence, which the slot keeps until its next snapshot. The session marks the visit dirty up to that sequence. So does one that lacks an earlier record, after 1 s if another session may still commit it, and one whose append is refused. Later records are stored all the same.
+4. **A snapshot** has the sequence of the latest record before it, since a change also applies to any later snapshot. Its archive commits if no mark, base or archive has a higher one, drops the records up to it, and cleans the visit. It needs no idle slot, so an urgent one runs beside busy sessions, for a twentieth of the time, and [holds their inputs](bugs/changelog-6.md). After each fallback in a row, the host waits twice as long for that, up to 64 s.
+5. **A restore** reads the archive and the records as one zstd stream. Its switch compares both, so it and an append exclude each other.
+6. **A reply without a record** waits until a majority has named the slot after the input. The request leaves with the input, and no owner syncs.
+7. **In a handoff,** the host starts to record when the trigger is sent, so no replay is scanned. The proposal that sets the slot is held until the base has arrived, and has both. A trigger that writes after that base needs its own append.
+8. **After a packet splice,** the agent sends the records to the proxy, and holds each output until that has admitted it.
 
-`SoleWriter` must then be set by a slot's first record, and cleared by another session's first output. That output therefore still waits for the owners once, as it does today.
+`State.Changes` has a log in the existing format, whose tail takes 16 KiB so that a shell's base needs no file. Frames have their own numbers, which go on across slots. A host's next process starts at its generation plus 1, times 2^32, so no sequence repeats. An earlier build would ignore `Changes` and restore the older archive, so `visits.db` has version 3. It opens versions 1 and 2 unchanged.
 
-A spliced output already waits in the agent's `admittedConn` if it follows a snapshot. That request must also carry the record. No shell is spliced, so this comes with the databases and controllers.
+This replaced the flag `FollowsSnapshot`, the record's `IsArchiving` and `Generation` with the commit that began each archive, each session's mark before its first output, and the snapshot after each pause.
 
-## The model test
+## What changed from the first design
 
-Extend `TestModel` in `slotarchive`, which has real owners, the real archiver, schedule and gate, and checks that each output shows all earlier ones. Write this first:
+| First design | Why not |
+|---|---|
+| Only an append fences the old slot | It missed stale reads. A clean visit can be restored at any time, and a proxy that is cut off with the old slot would answer a `cat` from it. Hence step 6. A lease would spare those requests, but needs a revocation before each switch, and clocks |
+| A record goes to one leg, and other proxies fetch it after 20 ms | Sending each session what it lacks needs no request or timer. Concurrent sessions may store a record twice |
+| A snapshot first emits a last change inside its freeze | Changes are idempotent, so none is needed |
+| `AdmitOutput` waits for the leg's sequence | It does not know which output it admits, so a steady writer would starve it |
+| Fields for the first, last and marked sequence | A mark drops the records, so one lower bound for snapshots does all of that |
+| The slot is set as dirty, and the base cleans it | A host's loss in between would end a visit that had seen nothing new |
+| A template on each host for databases | A compressed base has 190 kB for PostgreSQL and 310 kB for MariaDB |
 
-- A model slot emits the new part of `writes` as a record, is sometimes over budget, and loses its baseline at a restart. A session's proxy can crash between reading a record and appending it.
-- `checkSurvival` accepts a refusal only if a fallback has happened within the bound before the host's loss. Without fallbacks, no seed may lose its visit, where about 63% do today.
-- `expectCopy` also holds for a session that has an output every 100 ms, and bounds the size of `Changes`.
-- It must fail without each of: the wait of step 3, the mark of step 5, the comparison of step 8, and the last change of step 6.
+**Failures on the way.** The first version set the slot and appended the base in two rounds, which `TestHandoffWaitsForOneRoundOfItsVisitsOwners` refused. Holding the proposal then caused two hangs: a session that was spliced before its base never committed it, in one of five lab runs, and output that preceded the base could fill the queue and block it (`TestOutputThatPrecedesTheBaseCannotBlockIt`). A session that joined without changing the record did not report its slot, so a login left that host after 1 s instead of 5. Checking `MayFailOver` at each step put its change of the visit back into the handoff, so it still waits a second.
 
-The scan needs a test of its own in `decoy/full`: random operations, including each row of the second table, renames of directories during a walk, hard links and long paths. After each, the restored base and changes must equal a snapshot. Run it with a failpoint that rounds change times to 10 ms.
+## Evidence
 
-## Remaining steps
+`TestModel` in `slotarchive` has real owners, feed, appender, archiver and restorer. It was extended together with the mechanism, not before it. Its records fail or are large for some seeds, proxies crash between reading and appending, and a visit may be lost only after a fallback. `busy_test.go` bounds the time to a copy and the stored bytes of a session that never pauses.
 
-Each can land by itself, and only the third changes a reply.
+| Without | Fails |
+|---|---|
+| The wait for an append | `TestModel` at seed 1, and three others |
+| The mark | Seed 1, and five others |
+| The restore's comparison of the records | Seed 2 |
+| The lower bound for snapshots | Seed 49 |
+| The confirmation of step 6 | `TestReplacedSlotAnswersNoReader` |
+| Urgent snapshots | `TestBusyVisitHasACopyAgainSoonAfterAFallback`, and two others |
 
-1. The scan, the `change` format and its restore. Use the scan at once, to leave out `FollowsSnapshot` if nothing has changed since the snapshot. That keeps a reader's visit clean, and saves the snapshot after most pauses.
-2. `Changes` in package `visit`, with version 3 of `visits.db`, and its model.
-3. Steps 1 to 9 of the protocol for slots without a server. `session.Machine.HandleOutput` takes `KindDelta` for an emulator's, so the relay must take these out first, and count them in the leg's position. Pace cheap replies that write to the new delay.
-4. Controllers, whose whole memory is a base of up to 18 KiB, also while they are spliced.
-5. Databases. They need a template that every host has, or the first write waits for a base of 0.8 to 3.9 MB. Their scan repeats until *no* file has changed, since a recovery needs one instant. `MEMORY` and unlogged tables and asynchronous commits are in no file, and keep the fallback.
-6. Measure against 5e986ed4: a reply with and without a write, in a small shell, beside 10,000 files, beside 50 MB and in each database; uploads; CPU time; and the rate of unnoticed handoffs.
+`TestBusyShellsSurviveTheLossOfTheirHost`, `TestBusyControllersSurviveTheLossOfTheirHost` and `TestBusyDatabasesSurviveTheLossOfTheirHost` destroy a host under stock clients or frames that write without a pause.
 
-Three costs are known and unsolved. Beside 10,000 files, each batch of output waits 20 ms; a fanotify mark for the upper file system could replace the walk, as root. An open file is read whole by each scan, so an upload beyond about 350 MB falls back. And a handoff after a large upload exceeds the budget of its base, and is dirty until its first archive; the base could refer to the payloads in `Log`.
+An independent checker recorded two runs at load averages of 200 to 350, with all protocols. In the first, 721 visits confirmed 13,454 writes through 27 faults, 18 of them losses of a full host's disk or power. In the second, with `packet_splice`, 615 visits confirmed 10,764 through 31 such losses. No visit was lost or read an older state. The first failed on 78 stalls of over 10 s, nearly all logins that restored a database in its final reads; the second passed. That is 49 losses, not the 100 that were intended.
+
+## Cost
+
+One client in a lab with three agents, on 6 cores of a 32-core AMD EPYC VM, against 5e986ed4. The machine was shared, and these are only two alternating pairs of closed-loop runs: the first at a load average near 130, the second near 250. They show orders of magnitude. Times are medians in ms of 60 to 200 replies. The first pair preceded the scan's watch of many files.
+
+| Case | Now, first | 5e986ed4, first | Now, second | 5e986ed4, second |
+|---|---|---|---|---|
+| Small shell: read; write | 3.7; 5.6 | 5.6; 5.0 | 17; 40 | 9.9; 9.4 |
+| Beside 10,000 files | 58; 57 | 4.7; 5.6 | 17; 29 | 5.2; 8.8 |
+| Beside 50 MB | 4.1; 5.8 | 4.1; 4.8 | 13; 23 | 7.3; 30 |
+| PostgreSQL | 5.1; 8.8 | 5.4; 3.9 | 10; 13 | 6.8; 4.1 |
+| MariaDB | 3.1; 7.0 | 2.8; 3.1 | 9.9; 16 | 4.6; 4.0 |
+| Modbus | 1.8; 3.8 | 2.5; 3.4 | 3.9; 8.0 | 4.4; 5.3 |
+| SFTP upload of 10 and 100 MiB, in s | 0.6; 3.3 | 0.7; 2.0 | 2.9; 9.3 | 1.2; 6.5 |
+| CPU time of proxies, agents and hosts for a small shell's read; write | 5.8; 9.5 | 4.2; 5.1 | 11; 29 | 7.4; 7.6 |
+| A trigger's reply, and how many of 30 came within 20 ms | 16.4, 21 | 12.6, 25 | 30.8, 1 | 30.7, 4 |
+
+So a write costs about 2 ms more than a read in a small shell, and 4 ms in a database. Spliced replies, which now wait for two round trips, and the rate of unnoticed handoffs under a workload were not measured.
+
+**Availability.** A slot's replies wait while its proxy reaches no majority of the owners. They went on before, since the visit was dirty.
+
+**Pacing.** A class of inputs with 24 live samples is paced with the commit. Others are paced by replays, which have no scan or commit. An emulator's write waits for its own append.
+
+## What still has one copy
+
+| Case | Attempt or reason |
+|---|---|
+| Over 8 MiB between two outputs, or in the base of a handoff, restore or resumption | Until the next archive: `TestKnownIssueOfAnOversizedWriteThatEndsWithItsHost`. Holding the output for that archive would stall it for seconds, and a restored slot could continue its copy; neither was built |
+| Rows that are in no file | The slot falls back at each output, so only an idle one has a copy |
+| A slot beyond `visit_storage`, and whole or external machines | They have no archive either |

@@ -2,7 +2,7 @@
 
 State: open
 
-Fixed for evictions, for a stop or a crash of the host's process, and by [archives](../slot-archives.md) for the loss of its machine. Open for busy connections, and for slots that no archive can hold.
+Fixed for evictions, for a stop or a crash of the host's process, and by [archives](../slot-archives.md) and [records](../slot-replication.md) for the loss of its machine. Open for [writes that no record holds](../slot-replication.md#what-still-has-one-copy), and for slots that no archive can hold.
 
 - **Found by:** the project's own records, as journal-1.
 - **How it showed:** under `field.yaml`, 11,310 visits were reset, and returning visitors got empty machines.
@@ -22,14 +22,14 @@ Fixed for evictions, for a stop or a crash of the host's process, and by [archiv
 - **Rejected for a suspension:** copying a running database, whose crash recovery empties unlogged tables and advances sequences; and tar, for which Go writes no sparse files or sockets.
 - **Cost:** on a busy machine, a login and a read took 0.2 s at the median for SSH and MariaDB, with two thirds of the visits on disk. A restored slot has new inode numbers, change times and counters. After a crash, programs that ignore `SIGTERM` run for 3 s (20 s in a database's slot) without recording or a memory limit. Each write to a controller replaces a file of up to 18 KiB.
 - **Evidence,** before the fix for other state: `field.yaml` at scale 0.03 for 8 minutes, with so few descriptors that hosts had no spare resources, ended with 407 visits on disk and no violation, in only 4 reads of state. It lost 19 visits, 16 with programs and 3 with cron jobs, and 23 of their logins were refused. 180 visits that each read back a counter, with 60 slots in memory and two restarts each of the agent and the host, had no wrong read in 2,929 connections.
-- **Test:** `TestVisitsSurviveEvictionAndARestartOfTheirHost`, `TestRestoredShellHasItsFiles`, `TestRestoredDatabaseHasItsRows`, `TestSlotsThatCannotBeSuspendedAreEvictedLast`, `TestSlotStoreIsBoundedAndDetectsDamage`. `TestShellThatWasShutDownShowsAReboot`, `TestRealOpenSSHThatWasShutDownShowsAReboot`, `TestDatabaseThatWasShutDownHasItsRows`, `TestSlotWithAFullDiskIsRebooted`, `TestEvictedConnectionKeepsItsFiles`, `TestRealServersKeepTheirWritesThroughCrashesOfTheirHost`, `TestRecoveryRollsNoSlotBack`, `TestPathsBeyondTheLimitOfSystemCallsAreRestored`, `TestMemoryTablesSurviveASnapshotAndAReboot`. `TestSnapshotStaysInMemoryIfTheDiskHasNoSpace`. `TestKnownIssueOfABusyVisitThatEndsWithItsHost` shows the loss of a busy visit. `TestEvictedVisitIsRefused` shows a slot that passes through memory, and one that is too large.
+- **Test:** `TestVisitsSurviveEvictionAndARestartOfTheirHost`, `TestRestoredShellHasItsFiles`, `TestRestoredDatabaseHasItsRows`, `TestSlotsThatCannotBeSuspendedAreEvictedLast`, `TestSlotStoreIsBoundedAndDetectsDamage`. `TestShellThatWasShutDownShowsAReboot`, `TestRealOpenSSHThatWasShutDownShowsAReboot`, `TestDatabaseThatWasShutDownHasItsRows`, `TestSlotWithAFullDiskIsRebooted`, `TestEvictedConnectionKeepsItsFiles`, `TestRealServersKeepTheirWritesThroughCrashesOfTheirHost`, `TestRecoveryRollsNoSlotBack`, `TestPathsBeyondTheLimitOfSystemCallsAreRestored`, `TestMemoryTablesSurviveASnapshotAndAReboot`. `TestSnapshotStaysInMemoryIfTheDiskHasNoSpace`. `TestKnownIssueOfAnOversizedWriteThatEndsWithItsHost` shows the loss of a write without a record. `TestEvictedVisitIsRefused` shows a slot that passes through memory, and one that is too large.
 - **Second reader** (a model, by reading): Agreed for a full disk, before its fix. A hypervisor's snapshot of a whole machine is untried. For a busy connection, replicating the upper layer before each reply is expensive, not impossible, and was not measured.
 
 | Open case | Option | Assessment |
 |---|---|---|
 | The host's machine fails under a busy connection, or in the second after it | A periodic snapshot | It saves nothing: a reply since then may have confirmed a write, and an older state must be refused |
 | | A snapshot before each reply | Possible, and not built. By [its figures](../slot-archives.md), each reply would wait 3 ms in a small shell, 130 to 235 ms in a database and over a second beside 50 MB, plus two synced copies. That delay would mark every full machine |
-| | Only the changed blocks before each reply | Possible, and laborious. tmpfs has no change tracking, and fanotify misses writes through a mapping, so the upper layer would have to be a file system of our own, on the path of every write. Not measured |
+| | Only the changed blocks before each reply | [Built](../slot-replication.md), with a scan. The first assessment had been that it needs a file system of our own |
 | | Replaying the session | Done where every command is deterministic. Others, such as a download or a job, give other files |
 | Only the second after a later connection, or after one that leaves a program or a database | An archive at each end | Possible, and unfinished. A script would pay a snapshot and a mark for each connection, 400 overlapping ones would compete for the record, and a database's next login would wait for the flush. The time of the upload itself cannot be removed |
 | The slot fits neither the disk nor an archive | Keeping it in memory | The host would then refuse new escalations for as long as one attacker likes. Some bound must end in a refusal; `visit_storage` moves it |

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/lab"
 )
@@ -193,6 +194,8 @@ func (m fullMachine) restart() {
 func TestDepartedVisitsSurviveTheLossOfTheirFullHost(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, lab.Options{AgentCount: 3, FullCount: 2, CheapCounts: map[string]int{"ssh": 1, "postgres": 1, "mysql": 1, "modbus": 1, "s7comm": 1}})
+	replaceInFile(t, filepath.Join(c.Directory, config.FileName), "\nreturn_ttl:", "\nvisit_storage: {visit_mib: 32}\nreturn_ttl:")
+	c.RunCLI(t, "config", "apply")
 	used, spare := c.findFullMachine(t, "full-host-1"), c.findFullMachine(t, "full-host-2")
 	testenv.RequireNoError(t, c.Kill(spare.host))
 	values, round := c.newSlotValues(t), 0
@@ -255,8 +258,9 @@ func TestDepartedVisitsSurviveTheLossOfTheirFullHost(t *testing.T) {
 	t.Log("a machine that returns with an old disk")
 	spare.restart()
 	testenv.RequireNoError(t, c.Kill(spare.host))
-	busy := shell.withSource(2)
+	busy, dirty := shell.withSource(2), shell.withSource(3)
 	busy.expectOnce("echo old > /tmp/f; "+trigger, triggerReply)
+	dirty.expectOnce("echo old > /tmp/f; "+trigger, triggerReply)
 	spare.restart()
 	c.waitForArchives(t, used.agent)
 	rollBack := used.copyDisk()
@@ -264,10 +268,13 @@ func TestDepartedVisitsSurviveTheLossOfTheirFullHost(t *testing.T) {
 	used.delayRestores(3 * time.Second) // The logins are told of the host's progress after 2 s.
 	writeValues()
 	busy.openClient().expectLine("echo new > /tmp/f; while sleep 0.1; do echo never idle; done", "never idle")
+	// No copy of this visit fits its storage.
+	dirty.openClient().expectLine("head -c 48M /dev/urandom > /tmp/large; echo new > /tmp/f; echo written", "written")
 	rollBack()
 	used.restart()
 	expectSlotValues(t, values, round)
 	busy.expectOnce("cat /tmp/f", "new")
+	dirty.expectOnce("cat /tmp/f", closedLogin)
 }
 
 func TestArchiveHasAJobsWriteThatFollowsTheDeparture(t *testing.T) {

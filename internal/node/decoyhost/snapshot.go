@@ -23,8 +23,11 @@ func (a *agentHandler) openSnapshot(ctx context.Context, request link.OpenReques
 	if slot == nil || store == nil {
 		return nil, fmt.Errorf("slot %d does not exist, or cannot be saved", request.SlotID)
 	}
-	isUrgent := request.IsUrgent && slot.changes.MayResume()
-	if !slot.snapshots.IsOpen(int(slot.useCount.Load()), isUrgent) { // A busy slot does not wait for an encoder.
+	priority := snapshotgate.PriorityNormal
+	if request.IsUrgent && slot.changes.MayResume() {
+		priority = snapshotgate.PriorityUrgent
+	}
+	if !slot.snapshots.IsOpen(int(slot.useCount.Load()), priority) { // A busy slot does not wait for an encoder.
 		return nil, link.ErrSlotInUse
 	}
 	endTurn, err := store.snapshotTurns.waitForTurn(ctx, slot.header.Binding.Source.Addr())
@@ -42,7 +45,7 @@ func (a *agentHandler) openSnapshot(ctx context.Context, request link.OpenReques
 	for {
 		conn := &snapshotConn{buffer: store.newSnapshotBuffer()}
 		err := encodeArchive(conn.buffer, encoder, slot.getHeader(), func(snapshot io.Writer) (err error) {
-			conn.generation, conn.sequence, err = slot.writeSnapshot(snapshot, isUrgent)
+			conn.generation, conn.sequence, err = slot.writeSnapshot(snapshot, priority)
 			return err
 		})
 		if err == nil {
@@ -52,11 +55,14 @@ func (a *agentHandler) openSnapshot(ctx context.Context, request link.OpenReques
 		if conn.Close(); !errors.Is(err, decoy.ErrSnapshotTorn) {
 			return nil, err
 		}
+		if priority == snapshotgate.PriorityUrgent {
+			priority = snapshotgate.PriorityRepeated
+		}
 	}
 }
 
 // writeSnapshot fails unless the slot's gate is open, and as soon as a session waits to open or interrupts it.
-func (s *suspendableSlot) writeSnapshot(output io.Writer, isUrgent bool) (generation, sequence uint64, err error) {
+func (s *suspendableSlot) writeSnapshot(output io.Writer, priority snapshotgate.Priority) (generation, sequence uint64, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), archiveTimeout)
 	defer cancel()
 	s.mutex.Lock()
@@ -75,7 +81,7 @@ func (s *suspendableSlot) writeSnapshot(output io.Writer, isUrgent bool) (genera
 	if !isSupported {
 		return 0, 0, net.ErrClosed
 	}
-	attempt, isBegun := s.snapshots.BeginSnapshot(int(s.useCount.Load()), isUrgent)
+	attempt, isBegun := s.snapshots.BeginSnapshot(int(s.useCount.Load()), priority)
 	if !isBegun {
 		return 0, 0, link.ErrSlotInUse
 	}

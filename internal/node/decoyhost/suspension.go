@@ -184,7 +184,7 @@ func (c *slotSession) Read() (protocol.Message, error) {
 }
 
 func (c *slotSession) Write(inputs ...protocol.Message) error {
-	c.gate.RecordMessage()
+	c.gate.AdmitInput()
 	return c.Conn.Write(inputs...)
 }
 

@@ -277,8 +277,12 @@ func (a *testAttacker) runCommand(command, expected string) {
 
 func (a *testAttacker) endSession() {
 	a.t.Helper()
+	if len(a.closeReason) > 0 {
+		a.t.Error("the session has ended before the attacker's close")
+	}
 	close(a.inputs)
-	if reason := <-a.closeReason; reason != "attacker closed" {
+	// A testDecoy answers the half-close with its own, which comes first if the last Write has not returned yet.
+	if reason := <-a.closeReason; reason != "attacker closed" && reason != "decoy closed" {
 		a.t.Errorf("the session ended with %q", reason)
 	}
 }

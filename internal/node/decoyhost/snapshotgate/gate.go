@@ -1,6 +1,6 @@
 // Package snapshotgate lets a host take a slot's snapshot beside the slot's sessions.
 //
-// A snapshot freezes the slot, so it waits until the sessions are idle, and yields to their next message. An urgent one does neither.
+// A snapshot freezes the slot, so it waits until the sessions are idle, and yields to their next message. An urgent one holds their inputs instead.
 package snapshotgate
 
 import (
@@ -25,6 +25,8 @@ type Gate struct {
 	messageTime  time.Time
 	// budgetTime is when the budget will be full again.
 	budgetTime time.Time
+	// forcedEnd is nil unless a snapshot runs beside busy sessions. It is closed at its end.
+	forcedEnd chan struct{}
 }
 
 // Session is an open session of the slot.
@@ -45,7 +47,17 @@ func (g *Gate) OpenSession() *Session {
 
 func (g *Gate) recordMessageLocked() { g.messageCount, g.messageTime = g.messageCount+1, time.Now() }
 
-// RecordMessage precedes each write to the slot, and follows each read from it.
+// AdmitInput precedes each write to the slot. It waits for a snapshot that would not yield, and that the input would tear.
+func (s *Session) AdmitInput() {
+	s.gate.mutex.Lock()
+	s.gate.recordMessageLocked()
+	forcedEnd := s.gate.forcedEnd
+	if s.gate.mutex.Unlock(); forcedEnd != nil {
+		<-forcedEnd
+	}
+}
+
+// RecordMessage follows each read from the slot.
 func (s *Session) RecordMessage() {
 	s.gate.mutex.Lock()
 	defer s.gate.mutex.Unlock()
@@ -66,19 +78,19 @@ func (s *Session) Close() (wasOpen bool) {
 }
 
 // IsOpen reports whether a snapshot may begin. useCount counts the slot's sessions and its other users.
-func (g *Gate) IsOpen(useCount int, isUrgent bool) bool {
+func (g *Gate) IsOpen(useCount int, priority Priority) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.isOpenLocked(useCount, isUrgent)
+	return g.isOpenLocked(useCount, priority)
 }
 
 // isOpenLocked gives snapshots beside busy sessions no freezeBurst.
-func (g *Gate) isOpenLocked(useCount int, isUrgent bool) bool {
+func (g *Gate) isOpenLocked(useCount int, priority Priority) bool {
 	switch {
 	case useCount > g.sessionCount:
 		return false
 	case g.isBusyLocked():
-		return isUrgent && time.Until(g.budgetTime) <= 0
+		return priority == PriorityRepeated || priority == PriorityUrgent && time.Until(g.budgetTime) <= 0
 	}
 	return g.sessionCount == 0 || time.Until(g.budgetTime) < freezeDivisor*freezeBurst
 }
@@ -86,6 +98,18 @@ func (g *Gate) isOpenLocked(useCount int, isUrgent bool) bool {
 func (g *Gate) isBusyLocked() bool {
 	return g.sessionCount > 0 && time.Since(g.messageTime) < link.SessionIdleTime
 }
+
+// Priority says when a snapshot may run beside busy sessions.
+type Priority int
+
+const (
+	// PriorityNormal waits until they are idle.
+	PriorityNormal Priority = iota
+	// PriorityUrgent needs the whole budget.
+	PriorityUrgent
+	// PriorityRepeated follows an urgent attempt that was torn, and so has used the budget in vain.
+	PriorityRepeated
+)
 
 // Snapshot is one attempt.
 type Snapshot struct {
@@ -98,13 +122,16 @@ type Snapshot struct {
 }
 
 // BeginSnapshot fails unless IsOpen. It must precede any flush, and no session may open until Snapshot.End.
-func (g *Gate) BeginSnapshot(useCount int, isUrgent bool) (_ Snapshot, isBegun bool) {
+func (g *Gate) BeginSnapshot(useCount int, priority Priority) (_ Snapshot, isBegun bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if !g.isOpenLocked(useCount, isUrgent) {
+	if !g.isOpenLocked(useCount, priority) {
 		return Snapshot{}, false
 	}
-	return Snapshot{HasSession: g.sessionCount > 0, isForced: g.isBusyLocked(), gate: g, startTime: time.Now(), messageCount: g.messageCount}, true
+	if g.isBusyLocked() {
+		g.forcedEnd = make(chan struct{})
+	}
+	return Snapshot{HasSession: g.sessionCount > 0, isForced: g.forcedEnd != nil, gate: g, startTime: time.Now(), messageCount: g.messageCount}, true
 }
 
 // IsInterrupted reports whether a session has ended its idle time since the start. The snapshot should then yield to it.
@@ -121,6 +148,10 @@ func (s Snapshot) End() {
 	}
 	s.gate.mutex.Lock()
 	defer s.gate.mutex.Unlock()
+	if s.isForced {
+		close(s.gate.forcedEnd)
+		s.gate.forcedEnd = nil
+	}
 	now := time.Now()
 	refillTime := max(s.gate.budgetTime.Sub(now), 0) + freezeDivisor*now.Sub(s.startTime)
 	s.gate.budgetTime = now.Add(min(refillTime, freezeDivisor*freezeBurst+maxPause))

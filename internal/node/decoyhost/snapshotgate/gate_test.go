@@ -13,7 +13,7 @@ func TestSnapshotNeedsIdleSessionsAndYieldsToThem(t *testing.T) {
 		var gate Gate
 		expectOpen := func(useCount int, expected bool) {
 			t.Helper()
-			if gate.IsOpen(useCount, false) != expected {
+			if gate.IsOpen(useCount, PriorityNormal) != expected {
 				t.Fatalf("IsOpen(%d) is %t", useCount, !expected)
 			}
 		}
@@ -21,7 +21,7 @@ func TestSnapshotNeedsIdleSessionsAndYieldsToThem(t *testing.T) {
 		expectOpen(2, false)
 		time.Sleep(link.SessionIdleTime)
 		expectOpen(3, false)
-		attempt, isBegun := gate.BeginSnapshot(2, false)
+		attempt, isBegun := gate.BeginSnapshot(2, PriorityNormal)
 		wasInterrupted := attempt.IsInterrupted()
 		if first.RecordMessage(); !isBegun || wasInterrupted || !attempt.IsInterrupted() {
 			t.Fatal("expected a snapshot that only the message interrupts")
@@ -41,7 +41,7 @@ func TestRetriesFreezeAConnectedSlotForABoundedTime(t *testing.T) {
 		session := gate.OpenSession()
 		var frozenDuration time.Duration
 		for startTime := time.Now(); time.Since(startTime) < testDuration; time.Sleep(time.Second) {
-			if attempt, isBegun := gate.BeginSnapshot(1, false); isBegun {
+			if attempt, isBegun := gate.BeginSnapshot(1, PriorityNormal); isBegun {
 				time.Sleep(attemptDuration)
 				attempt.End()
 				frozenDuration += attemptDuration
@@ -52,7 +52,7 @@ func TestRetriesFreezeAConnectedSlotForABoundedTime(t *testing.T) {
 		if share := testDuration / freezeDivisor; frozenDuration > share+2*freezeBurst || frozenDuration < share/2 {
 			t.Errorf("the slot was frozen for %s, expected about %s", frozenDuration, share)
 		}
-		if session.Close(); !gate.IsOpen(0, false) {
+		if session.Close(); !gate.IsOpen(0, PriorityNormal) {
 			t.Error("the budget delays the snapshot of a departed visit")
 		}
 	})
@@ -66,7 +66,7 @@ func TestUrgentSnapshotsTakeATwentiethOfABusySlotsTime(t *testing.T) {
 		var frozenDuration time.Duration
 		for startTime := time.Now(); time.Since(startTime) < testDuration; time.Sleep(100 * time.Millisecond) {
 			session.RecordMessage()
-			if attempt, isBegun := gate.BeginSnapshot(1, true); isBegun {
+			if attempt, isBegun := gate.BeginSnapshot(1, PriorityUrgent); isBegun {
 				time.Sleep(attemptDuration)
 				if session.RecordMessage(); attempt.IsInterrupted() {
 					t.Fatal("a message has interrupted an urgent snapshot")
@@ -77,6 +77,22 @@ func TestUrgentSnapshotsTakeATwentiethOfABusySlotsTime(t *testing.T) {
 		}
 		if share := testDuration / freezeDivisor; frozenDuration > share+attemptDuration || frozenDuration < share/2 {
 			t.Errorf("the slot was frozen for %s, expected about %s", frozenDuration, share)
+		}
+	})
+}
+
+func TestUrgentSnapshotHoldsInputsAndMayBeRepeatedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var gate Gate
+		session := gate.OpenSession()
+		attempt, _ := gate.BeginSnapshot(1, PriorityUrgent)
+		time.AfterFunc(time.Second, attempt.End)
+		startTime := time.Now()
+		if session.AdmitInput(); time.Since(startTime) != time.Second {
+			t.Errorf("the input has waited %s, expected the snapshot's second", time.Since(startTime))
+		}
+		if gate.IsOpen(1, PriorityUrgent) || !gate.IsOpen(1, PriorityRepeated) {
+			t.Error("expected the budget to refuse a new snapshot, but no repetition")
 		}
 	})
 }

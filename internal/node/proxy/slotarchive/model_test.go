@@ -372,6 +372,9 @@ func (v *visitModel) checkSurvival() (isServed bool) {
 		}
 		return false
 	}
+	if v.readState().IsDirty() || v.drawInt(2) == 0 { // A clean visit must survive at once.
+		v.expectCopy(copyBound)
+	}
 	v.setPaused(v.readState().Slot.Decoy, true)
 	startTime := time.Now()
 	if err := v.runConnection(); err != nil || time.Since(startTime) > 2*time.Second {
@@ -391,7 +394,7 @@ func TestModel(t *testing.T) {
 			v.runFaults()
 			if v.checkSurvival() {
 				servedCount++
-			} else if v.fallbackCount == 0 {
+			} else if v.fallbackCount == 0 { // checkSurvival has required that the visit is still dirty from one.
 				t.Error("a visit without a fallback was lost")
 			}
 			outputCount += uint64(v.outputCount)

@@ -168,7 +168,11 @@ func (w *world) OpenSnapshot(ctx context.Context, job link.ArchiveJob, minGenera
 	var attempt snapshotgate.Snapshot
 	err = w.callSlot(ctx, job.Slot, func() uint64 { return minGeneration }, func(found *modelSlot) error {
 		var isBegun bool
-		if attempt, isBegun = found.gate.BeginSnapshot(found.leaseCount, isUrgent && found.feed.MayResume()); !isBegun {
+		priority := snapshotgate.PriorityNormal
+		if isUrgent && found.feed.MayResume() {
+			priority = snapshotgate.PriorityUrgent
+		}
+		if attempt, isBegun = found.gate.BeginSnapshot(found.leaseCount, priority); !isBegun {
 			return fmt.Errorf("%w: %w", link.ErrRefused, link.ErrSlotInUse)
 		}
 		defer attempt.End()
