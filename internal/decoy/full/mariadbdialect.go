@@ -111,6 +111,7 @@ func (mariaDBDialect) setPassword(session *sqlSession, _ protocol.Binding, user,
 // InnoDB ignores FLUSH while its commits are asynchronous. An open transaction keeps a table that it has used from being
 // closed, but MyISAM writes its files whenever a statement or LOCK TABLES ends.
 // The thread of INSERT DELAYED holds a lock while it is idle. It writes its rows before it ends, and the next such statement starts another.
+// The process list is read only then, since that needs space for a temporary file.
 func (mariaDBDialect) flush(session *sqlSession) error {
 	const codeLockTimeout, codeUnknownThread = "1205", "1094"
 	openTable, err := session.runQuery(`SET lock_wait_timeout = 0, @open_table = '', @wait_count = 0;
@@ -121,7 +122,7 @@ func (mariaDBDialect) flush(session *sqlSession) error {
 		ELSE
 			FLUSH LOCAL ENGINE LOGS;
 		END IF;
-		WHILE @wait_count < 400 AND EXISTS (SELECT * FROM information_schema.PROCESSLIST WHERE command LIKE 'Delayed_insert') DO
+		WHILE @wait_count < 400 AND (SELECT variable_value FROM information_schema.GLOBAL_STATUS WHERE variable_name = 'DELAYED_INSERT_THREADS') > 0 DO
 			FOR p IN (SELECT id FROM information_schema.PROCESSLIST WHERE command LIKE 'Delayed_insert' AND state = 'Waiting for INSERT') DO
 				BEGIN
 					DECLARE CONTINUE HANDLER FOR ` + codeUnknownThread + ` DO 0;
