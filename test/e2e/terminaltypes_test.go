@@ -168,7 +168,8 @@ func checkTypedSessions(t *testing.T, protocolName string) {
 	testenv.RequireNoError(t, sessions.Wait())
 	for _, session := range decodeLines[loggedSession](t, g.RunCLI(t, "sessions", "list", "--json", "--limit", "100000")) {
 		if t.Failed() && session.Tier != "full" {
-			t.Logf("%.1500s", regexp.MustCompile(`(?s)\* [^\n]*diverge.*`).FindString(g.readTranscript(session.ID)))
+			divergence := regexp.MustCompile(`(?s)\* [^\n]*diverge.*`).FindString(g.readTranscript(session.ID))
+			t.Logf("%.3000s", regexp.MustCompile(`([a-z ]{20})[a-z ]{20,}([a-z ]{20})`).ReplaceAllString(divergence, "$1...$2"))
 		}
 	}
 }

@@ -40,8 +40,9 @@ type daemon struct {
 	templateDirectory string
 	// sharedFiles matches the files of that state which are equal on all hosts: no clock, timer or random number affects them.
 	sharedFiles *regexp.Regexp
-	// dialect is set for a database.
-	dialect sqlDialect
+	// databaseProtocol and dialect are set for a database.
+	databaseProtocol string
+	dialect          sqlDialect
 	// unloggedScript is optional. It prints "stop" if only stopScript moves all confirmed writes to the server's files.
 	unloggedScript string
 	// startScript runs before the slot enters the pool.
@@ -84,7 +85,7 @@ var (
 	postgresDaemon = daemon{
 		debianPackage: "postgresql", programPattern: "/usr/lib/postgresql/*/bin/postgres", user: "postgres", port: 5432,
 		templateScript: "postgres-template.sh", startScript: "postgres-start.sh", clientScript: "postgres-client.sh",
-		dialect: postgresDialect{}, defaultLogin: "postgres",
+		databaseProtocol: "postgres", dialect: postgresDialect{}, defaultLogin: "postgres",
 		stopScript: "postgres-stop.sh", resumeScript: "postgres-resume.sh", rebootScript: "postgres-reboot.sh",
 		templateDirectory: "var/lib/postgresql", unloggedScript: "postgres-unlogged.sh", seedScript: "postgres-seed.sh",
 		sharedFiles: regexp.MustCompile(`/main/base/[14]/\d+(_fsm|_vm)?$`), // Only a server in single-user mode has opened the templates.
@@ -93,7 +94,7 @@ var (
 	mariaDBDaemon = daemon{
 		debianPackage: "mariadb-server", programPattern: "/usr/sbin/mariadbd", user: "mysql", port: 3306,
 		templateScript: "mariadb-template.sh", startScript: "mariadb-start.sh", clientScript: "mariadb-client.sh",
-		dialect: mariaDBDialect{}, defaultLogin: "root",
+		databaseProtocol: "mysql", dialect: mariaDBDialect{}, defaultLogin: "root",
 		stopScript: "mariadb-stop.sh", resumeScript: "mariadb-start.sh", rebootScript: "mariadb-reboot.sh", uuidScript: "mariadb-uuid.sh",
 		templateDirectory: "var/lib/mysql", dumpScript: "mariadb-dump.sh", loadScript: "mariadb-load.sh",
 		seedScript: "mariadb-seed.sh", clientUser: "root",
@@ -115,7 +116,7 @@ var (
 
 // compileFileReference does not match a mere name, as in "ps aux | grep mysql".
 func compileFileReference(names, otherPattern string) *regexp.Regexp {
-	return regexp.MustCompile(`/var/lib/?($|[^a-z/])|\bfind +/(var)?/?\s|(/lib/|/run/|/log/|~|\b(cd|ls|du|su|tar|pkill|killall) ([^|;&]* )?)(` + names + `)|` + otherPattern)
+	return regexp.MustCompile(`/var/lib/?($|[^a-z/])|\bfind +/(var)?/?\s|(/lib/|/run/|/log/|/sbin/|~|\b(cd|ls|du|su|tar|pkill|killall) ([^|;&]* )?)(` + names + `)|` + otherPattern)
 }
 
 // installedDaemon is a daemon whose program the image has.
@@ -198,7 +199,21 @@ func readScript(name string) string {
 
 func (d *installedDaemon) start(ctx context.Context, box *sandbox.Sandbox) error {
 	defer box.SetShownUsage(box.ReadShownUsage())
-	if err := runBeforeBinding(ctx, box, d.buildCommand(d.startScript), nil); err != nil {
+	if err := d.startBeforeBinding(ctx, box, d.startScript); err != nil {
+		return err
+	}
+	d.restoreDirectoryTime(ctx, box)
+	return nil
+}
+
+// startBeforeBinding is runBeforeBinding for startScript or resumeScript.
+func (d *installedDaemon) startBeforeBinding(ctx context.Context, box *sandbox.Sandbox, scriptName string) error {
+	err := bindProvisionally(box)
+	if err == nil {
+		defer sandbox.WaitForFileClock()
+		err = box.StartDatabase(ctx, d.databaseProtocol, d.buildCommand(scriptName))
+	}
+	if err != nil {
 		return fmt.Errorf("start %s: %w", d.program, err)
 	}
 	return nil
@@ -232,7 +247,7 @@ func (d *installedDaemon) stop(ctx context.Context, box *sandbox.Sandbox, variab
 }
 
 func (d *installedDaemon) resume(ctx context.Context, box *sandbox.Sandbox) error {
-	return box.Run(ctx, d.buildCommand(d.resumeScript), nil)
+	return box.StartDatabase(ctx, d.databaseProtocol, d.buildCommand(d.resumeScript))
 }
 
 // dial connects to the server, which sees the attacker's address as its peer.

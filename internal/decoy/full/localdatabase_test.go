@@ -196,11 +196,3 @@ func TestDiskUseOmitsTheStartOfADatabase(t *testing.T) {
 		})
 	}
 }
-
-// The issue is services-1.
-func TestKnownIssueOfADatabaseThatShowsARecentStart(t *testing.T) {
-	v := startServerVisit(t, "ssh")
-	const isRecent = "echo $(($(ps -o etimes= -p $(pgrep -ox postgres)) < 3600))"
-	v.expectOutput(isRecent, "^0\n$")
-	v.expectOutput("pg_isready -q; "+isRecent, "^1\n$")
-}

@@ -16,7 +16,10 @@ func (d *installedDaemon) seedDatabase(ctx context.Context, box *sandbox.Sandbox
 	}
 	defer box.SetShownUsage(box.ReadShownUsage())
 	seed := hostmodel.NewHost(binding).ExpandBait(binding.Role.SQLSeed)
-	if err := box.Run(ctx, d.buildCommand(d.seedScript, "DATABASE="+binding.Role.Database, "SEED="+seed), nil); err != nil && ctx.Err() == nil {
+	command := d.buildCommand(d.seedScript, "DATABASE="+binding.Role.Database, "SEED="+seed)
+	command.ImagePrograms = []string{imageShell}
+	defer d.restoreDirectoryTime(ctx, box)
+	if err := box.Run(ctx, command, nil); err != nil && ctx.Err() == nil {
 		slog.Warn("the sql_seed of a role has failed", "role", binding.Role.Name, "program", d.program, "error", err)
 	}
 }

@@ -78,10 +78,7 @@ func (s *slotService) startSavedServer(ctx context.Context, header sandboxHeader
 			return fmt.Errorf("reboot %s: %w", d.program, err)
 		}
 	}
-	if err := runBeforeBinding(ctx, s.sandbox, d.buildCommand(d.resumeScript), nil); err != nil {
-		return fmt.Errorf("start %s: %w", d.program, err)
-	}
-	return nil
+	return d.startBeforeBinding(ctx, s.sandbox, d.resumeScript)
 }
 
 // findRowLoader returns nil unless header may have a dump of this server.

@@ -144,6 +144,9 @@ func (s *sandboxSlot) ensureService(protocolName string) (*slotService, error) {
 	return s.addService(source), s.recovery.updateRecord()
 }
 
+// imageShell runs the scripts of a late start, which follows the visit's writes.
+const imageShell = "/usr/bin/bash"
+
 func (s *sandboxSlot) startServer(source *sandboxService) error {
 	ctx, cancel := context.WithTimeout(s.sandbox.GetContext(), startTimeout)
 	defer cancel()
@@ -170,10 +173,16 @@ func (s *sandboxSlot) startServer(source *sandboxService) error {
 			archive.Close()
 		}
 	}()
-	install := sandbox.Command{Script: "exec tar --extract --preserve-permissions --directory=/" + d.templateDirectory, User: d.user, Stdin: reader}
-	if err := s.sandbox.ReplaceImitation(ctx, s.binding, source.protocolName, install, d.buildCommand(d.startScript)); err != nil {
+	install := sandbox.Command{
+		Script: "tar --extract --preserve-permissions --directory=/" + d.templateDirectory, User: d.user, Stdin: reader,
+		ImagePrograms: []string{imageShell, "/usr/bin/tar"},
+	}
+	start := d.buildCommand(d.startScript)
+	start.ImagePrograms = []string{imageShell}
+	if err := s.sandbox.ReplaceImitation(ctx, s.binding, source.protocolName, install, start); err != nil {
 		return err
 	}
+	d.restoreDirectoryTime(ctx, s.sandbox)
 	d.seedDatabase(ctx, s.sandbox, s.binding)
 	return nil
 }

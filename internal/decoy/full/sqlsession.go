@@ -108,7 +108,7 @@ func (s *slotService) runInDatabase(ctx context.Context, user, database string, 
 	hasOnlyDenials := true
 	for _, user := range slices.Compact([]string{d.user, d.defaultLogin, user}) {
 		for routeIndex, dial := range []func(user string) (net.Conn, error){dialSocket, dialNetwork} {
-			for _, login := range d.dialect.listLogins(user, database) {
+			for _, login := range s.listAdministratorLogins(user, database) {
 				socket, dialErr := dial(user)
 				attemptErr := dialErr
 				if attemptErr == nil {
@@ -132,11 +132,20 @@ func (s *slotService) runInDatabase(ctx context.Context, user, database string, 
 	return err
 }
 
-func (s *slotService) runSession(ctx context.Context, socket net.Conn, login protocol.Login, action func(*sqlSession) error) error {
+// listAdministratorLogins also has each login without a password, since an account gets the persona's only at its first use.
+func (s *slotService) listAdministratorLogins(user, database string) (servers []protocol.Server) {
+	for _, password := range slices.Compact([]string{s.findPassword(user), ""}) {
+		for _, login := range s.daemon.dialect.listLogins(user, database) {
+			servers = append(servers, protocol.Server{Binding: protocol.Binding{Login: login}, User: user, Password: password, HasAttackerAccount: true})
+		}
+	}
+	return servers
+}
+
+func (s *slotService) runSession(ctx context.Context, socket net.Conn, server protocol.Server, action func(*sqlSession) error) error {
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
 	dialect := s.daemon.dialect
-	server := protocol.Server{Binding: protocol.Binding{Login: login}, User: login.User, Password: s.findPassword(login.User), HasAttackerAccount: true}
 	conn, err := dialect.Connect(ctx, socket, server)
 	if errors.As(err, new(postgres.Report)) { // The adapter returns other refusals as the greeting.
 		return fmt.Errorf("%w: %w", errRefused, err)

@@ -1,10 +1,13 @@
 package full
 
 import (
+	"archive/tar"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"math"
 	"os"
 	"regexp"
@@ -52,13 +55,47 @@ func readSSHBanner(files fs.FS) string {
 // cache has none for this image and this script.
 func openTemplate(cache image.Cache, server *installedDaemon, options sandbox.Options) (*sandbox.Layer, error) {
 	command := server.buildCommand(server.templateScript)
-	path, err := cache.PrepareLayer(server.user, options.Layers[0].GetPath()+command.Script, func(output io.Writer) error {
+	base, parents := options.Layers[0], []string{"lost+found", "var", "var/lib"} // Those of the layer cover the image's.
+	path, err := cache.PrepareLayer(server.user, fmt.Sprint(base.GetPath(), parents, command.Script), func(output io.Writer) error {
+		if err := writeDirectoryHeaders(output, base.Files, parents...); err != nil {
+			return err
+		}
 		return writeTemplate(output, command, options)
 	})
 	if err != nil {
 		return nil, err
 	}
 	return sandbox.OpenLayer(path)
+}
+
+// writeDirectoryHeaders begins a tar archive with those directories that files has.
+func writeDirectoryHeaders(output io.Writer, files fs.FS, directories ...string) error {
+	archive := tar.NewWriter(output)
+	for _, directory := range directories {
+		info, err := fs.Stat(files, directory)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err == nil {
+			err = archive.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: directory + "/", Mode: int64(info.Mode().Perm()), ModTime: info.ModTime()})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return archive.Flush()
+}
+
+// restoreDirectoryTime gives templateDirectory the image's time, which a listing of its parent may have shown.
+func (d *installedDaemon) restoreDirectoryTime(ctx context.Context, box *sandbox.Sandbox) {
+	info, err := fs.Stat(getBaseLayer(box.ListLayers()).Files, d.templateDirectory)
+	if err != nil {
+		return // The server has no template, or the image has shown no time.
+	}
+	script := fmt.Sprintf("touch -m --date=@%d /%s", info.ModTime().Unix(), d.templateDirectory)
+	if err := box.Run(ctx, sandbox.Command{Script: script, User: d.user, ImagePrograms: []string{imageShell, "/usr/bin/touch"}}, nil); err != nil {
+		slog.Debug("a data directory shows the time of its server's start", "program", d.program, "error", err)
+	}
 }
 
 // writeTemplate runs command in a sandbox of its own, so that the template has
@@ -84,9 +121,13 @@ func writeTemplate(output io.Writer, command sandbox.Command, options sandbox.Op
 	return err
 }
 
-// runBeforeBinding gives box the provisional identity that a server needs to start.
+// bindProvisionally gives box the identity that a server needs to start.
+func bindProvisionally(box *sandbox.Sandbox) error {
+	return box.Bind(protocol.Binding{Hostname: "localhost"}, sandbox.NetworkHooks{})
+}
+
 func runBeforeBinding(ctx context.Context, box *sandbox.Sandbox, command sandbox.Command, stdout *os.File) error {
-	if err := box.Bind(protocol.Binding{Hostname: "localhost"}, sandbox.NetworkHooks{}); err != nil {
+	if err := bindProvisionally(box); err != nil {
 		return err
 	}
 	defer sandbox.WaitForFileClock()

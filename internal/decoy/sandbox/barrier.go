@@ -45,7 +45,7 @@ func (p procDirectory) describeBlockedProcesses() string {
 	var description strings.Builder
 	for _, pid := range p.listPIDs() {
 		p.flushTerminalInput(pid)
-		stat := p.readFile(pid + "/stat")
+		stat := p.readStat(pid)
 		if description.WriteString(pid); stat == "" { // It is synthetic, or has exited.
 			continue
 		}
@@ -104,7 +104,7 @@ func (p procDirectory) listShellDirectories() (directories []string) {
 		if pid == "1" {
 			continue
 		}
-		if fields := strings.Fields(trimCommandName(p.readFile(pid + "/stat"))); len(fields) <= sessionIndex || fields[sessionIndex] != pid {
+		if fields := strings.Fields(trimCommandName(p.readStat(pid))); len(fields) <= sessionIndex || fields[sessionIndex] != pid {
 			continue
 		}
 		p.useDescriptor(pid, func(process int) {

@@ -4,7 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"os"
+	"path"
+
+	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/decoy/sandbox/control"
 )
@@ -16,6 +20,9 @@ type Command struct {
 	User        string
 	// Stdin is optional.
 	Stdin *os.File
+	// ImagePrograms has absolute paths of programs that the visit may have removed. The script runs copies of them from
+	// the image. The first replaces its interpreter, and each other is a function with the program's name.
+	ImagePrograms []string
 }
 
 // Run runs command to completion. Its stdout goes to the file stdout, if that
@@ -32,7 +39,16 @@ func (s *Sandbox) Run(ctx context.Context, command Command, stdout *os.File) err
 	}
 	s.scriptCount.Add(1)
 	defer s.scriptCount.Add(-1)
-	child, err := s.startProcess(s.buildStart(command), [3]int{int(cmp.Or(command.Stdin, stderr).Fd()), int(stdout.Fd()), int(stderr.Fd())})
+	var programs []int
+	for _, programPath := range command.ImagePrograms {
+		program, err := s.copyImageProgram(programPath)
+		if err != nil {
+			return fmt.Errorf("copy %s from the image: %w", programPath, err)
+		}
+		defer program.Close()
+		programs = append(programs, int(program.Fd()))
+	}
+	child, err := s.startProcess(s.buildStart(command), [3]int{int(cmp.Or(command.Stdin, stderr).Fd()), int(stdout.Fd()), int(stderr.Fd())}, programs...)
 	if err == nil {
 		err = s.waitForSuccess(ctx, child)
 	}
@@ -44,12 +60,42 @@ func (s *Sandbox) Run(ctx context.Context, command Command, stdout *os.File) err
 	return nil
 }
 
+// copyImageProgram makes a copy, since a lock on the layer's own file would be visible to other sandboxes.
+func (s *Sandbox) copyImageProgram(programPath string) (*os.File, error) {
+	original, err := s.options.Layers[len(s.options.Layers)-1].Files.Open(programPath[1:])
+	if err != nil {
+		return nil, err
+	}
+	defer original.Close()
+	file, err := createMemoryFile(path.Base(programPath))
+	if err != nil {
+		return nil, err
+	}
+	if _, err = io.Copy(file, original); err == nil {
+		_, err = unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_GROW|unix.F_SEAL_WRITE)
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}
+
 func (s *Sandbox) buildStart(command Command) *control.Start {
 	account := s.resolveAccount(command.User)
 	if command.Stdin == nil {
 		command.Script = "exec </dev/null; " + command.Script
 	}
+	var interpreter string
+	for index, programPath := range command.ImagePrograms {
+		if index == 0 {
+			interpreter, command.Script = "/proc/self/fd/3", "exec 3<&-; "+command.Script
+		} else {
+			command.Script = fmt.Sprintf(`%s() { /proc/self/fd/%d "$@"; }; %s`, path.Base(programPath), 3+index, command.Script)
+		}
+	}
 	return &control.Start{
+		Path:          interpreter,
 		Arguments:     []string{"bash", "-ec", command.Script},
 		Environment:   append([]string{"PATH=" + rootSearchPath, "HOME=" + account.Home, "USER=" + account.Name}, command.Environment...),
 		Account:       account,

@@ -18,7 +18,6 @@ import (
 
 	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/decoy/hostmodel"
-	"decoysplice/internal/decoy/sandbox/control"
 	"decoysplice/internal/decoy/sandbox/layout"
 	"decoysplice/internal/protocol"
 )
@@ -164,15 +163,7 @@ func (s *Sandbox) ReplaceImitation(ctx context.Context, binding protocol.Binding
 		return err
 	}
 	s.interceptor.PrepareProcesses() // The server's threads would take the PIDs of other daemons.
-	request := &control.RemoveProcesses{}
-	request.FirstPID, request.LastPID = s.describeImitations(binding).FindPIDs(hostmodel.NewHost(binding), protocolName)
+	firstPID, lastPID := s.describeImitations(binding).FindPIDs(hostmodel.NewHost(binding), protocolName)
 	s.RemoveImitation(protocolName)
-	if request.FirstPID > 0 {
-		reply, err := s.call(s.ctx, request, 0)
-		if err != nil {
-			return err
-		}
-		defer func() { _ = s.SetNextPID(reply.PID + 1) }() // It fails only if the guest has exited.
-	}
-	return s.Run(ctx, start, nil)
+	return s.startServer(ctx, firstPID, lastPID, start)
 }

@@ -55,6 +55,14 @@ func (p procDirectory) readFile(path string) string {
 	return string(content)
 }
 
+// readStat returns the kernel's file stat of a process, also if backdateServer has covered that. It is empty for a synthetic one.
+func (p procDirectory) readStat(pid string) string {
+	if stat := p.readFile(pid + "/stat"); stat != "" {
+		return stat
+	}
+	return p.readFile(pid + "/task/" + pid + "/stat")
+}
+
 func (p procDirectory) listNames(path string) []string { return p.listNamesFrom(path, 0) }
 
 func (p procDirectory) listNamesFrom(path string, offset int64) (names []string) {

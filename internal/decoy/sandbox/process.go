@@ -34,13 +34,13 @@ func (s *Sandbox) startMonitoring() {
 }
 
 // startProcess sets request.ProcessID, and does not wait for the guest.
-func (s *Sandbox) startProcess(request *control.Start, stdio [3]int) (*process, error) {
+func (s *Sandbox) startProcess(request *control.Start, stdio [3]int, otherDescriptors ...int) (*process, error) {
 	s.startMonitoring()
 	s.group.SetNice(0) // until the next scan
 	child := &process{id: s.processes.lastID.Add(1), exit: make(chan control.Exit, 1)}
 	request.ProcessID = child.id
 	s.processes.running.Store(child.id, child)
-	err := s.control.post(request, stdio[:]...)
+	err := s.control.post(request, append(stdio[:], otherDescriptors...)...)
 	if errors.Is(err, unix.EMSGSIZE) {
 		s.processes.reportExit(control.Exit{ProcessID: child.id, StartError: unix.E2BIG})
 	} else if err != nil {

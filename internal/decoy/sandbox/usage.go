@@ -26,10 +26,10 @@ type processUsage struct {
 
 func (p procDirectory) listUsages() (usages []processUsage) {
 	for _, pid := range p.listPIDs() {
-		if stat := p.readFile(pid + "/stat"); stat != "" {
+		if stat := p.readStat(pid); stat != "" {
 			status := p.readFile(pid + "/status")
 			usages = append(usages, processUsage{
-				pid: pid, memoryBytes: p.measureMemory(pid, status), cpuTime: parseCPUTime(stat), isRunnable: p.hasRunnableThread(pid, stat),
+				pid: pid, memoryBytes: p.measureMemory(pid, status), cpuTime: p.measureCPUTime(pid, stat), isRunnable: p.hasRunnableThread(pid, stat),
 				isStopped: strings.HasPrefix(trimCommandName(stat), " T"), name: parseCommandName(stat), descriptorTableSize: sumValues(status, "FDSize"),
 			})
 		}
@@ -62,12 +62,30 @@ func (s *Sandbox) ListPrograms() (programs []Program) {
 }
 
 func (p procDirectory) hasRunnableThread(pid, stat string) bool {
-	const threadCountIndex = 17
 	isRunnable := func(stat string) bool { return strings.HasPrefix(trimCommandName(stat), " R") }
-	if fields := strings.Fields(trimCommandName(stat)); len(fields) <= threadCountIndex || fields[threadCountIndex] == "1" {
+	if !hasSeveralThreads(stat) {
 		return isRunnable(stat)
 	}
 	return slices.ContainsFunc(p.listNames(pid+"/task"), func(thread string) bool { return isRunnable(p.readFile(pid + "/task/" + thread + "/stat")) })
+}
+
+func hasSeveralThreads(stat string) bool {
+	const threadCountIndex = 17
+	fields := strings.Fields(trimCommandName(stat))
+	return len(fields) > threadCountIndex && fields[threadCountIndex] != "1"
+}
+
+// measureCPUTime takes the result of readStat, which for a covered process has the time of one thread.
+// The unlisted directory of each other thread has that of all.
+func (p procDirectory) measureCPUTime(pid, stat string) time.Duration {
+	if hasSeveralThreads(stat) && p.readFile(pid+"/stat") == "" {
+		for _, thread := range p.listNames(pid + "/task") {
+			if wholeStat := p.readFile(thread + "/stat"); wholeStat != "" {
+				return parseCPUTime(wholeStat)
+			}
+		}
+	}
+	return parseCPUTime(stat)
 }
 
 func trimCommandName(stat string) string { return stat[strings.LastIndexByte(stat, ')')+1:] }

@@ -1,6 +1,9 @@
+# The visit may have removed the directory of the socket. The machine's scripts then use an abstract one.
+socket_options=()
+[[ -w /run/mysqld ]] || socket_options=(--socket=@mysqld)
 # The visit may have removed either account, or changed the defaults of a session.
 run_sql() {
-	local options=(--skip-column-names --execute="$1"
+	local options=("${socket_options[@]}" --skip-column-names --execute="$1"
 		--init-command="SET sql_log_off = 1, sql_mode = 0, sql_select_limit = 1000, max_statement_time = 0, sql_big_selects = 1, sql_safe_updates = 0, autocommit = 1")
 	setpriv --reuid=mysql mariadb --user=mysql "${options[@]}" || mariadb --user=root "${options[@]}"
 }

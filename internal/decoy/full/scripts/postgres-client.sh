@@ -25,3 +25,10 @@ copy_configuration() {
 }
 # has_unlogged_table finds an initialization fork. It runs no program, since one that the visit has removed would find none.
 has_unlogged_table() { compgen -G "$data/base/*/*_init" >/dev/null || compgen -G "$data/pg_tblspc/*/*/*/*_init" >/dev/null; }
+# The visit may have removed the directory of the socket. The machine's scripts then use an abstract one.
+[[ -w /var/run/postgresql ]] || export PGHOST=@postgresql
+# exec_server runs no other program, since the visit may have removed it.
+exec_server() {
+	export -n PGOPTIONS PGHOST PROGRAM PORT AUTHORIZED_KEY HOME USER PWD SHLVL
+	LANG=C.UTF-8 exec "$PROGRAM" -D "$data" ${PGHOST:+-k "$PGHOST"}
+}

@@ -1,6 +1,9 @@
 # shellcheck disable=SC2154 # postgres-client.sh sets those variables.
-exec 3<> <(:) # never readable, so that read sleeps without a fork
 [[ -f $log && -w $log ]] || log=/dev/null
+# The first child has the server's PID. It waits for a line.
+exec 4> >(read -r && exec_server </dev/null >>"$log" 2>&1)
+server_pid=$!
+exec 3<> <(:) # never readable, so that read sleeps without a fork
 # The server starts with the files of its boot, and then repeats the visit's reload, which survives any error in them.
 replaced_names=()
 restore_files() {
@@ -23,8 +26,7 @@ done
 key_mode=$(stat --dereference --format=%a "$data/server.key")
 [[ $key_mode == 600 ]] || chmod u+rw,go= "$data/server.key" # a recording reports a new change time
 log_size=$(stat --format=%s "$log")
-env --ignore-environment PATH="$PATH" LANG=C.UTF-8 "$PROGRAM" -D "$data" >>"$log" 2>&1 3<&- &
-server_pid=$!
+echo >&4
 until [[ -s $data/postmaster.pid && $(<"$data/postmaster.pid") == *ready* ]]; do
 	kill -0 $server_pid || { tail "$log"; exit 1; }
 	read -t 0.01 -u 3 || true

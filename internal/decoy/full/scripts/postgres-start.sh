@@ -1,7 +1,7 @@
 # shellcheck disable=SC2154 # postgres-client.sh sets those variables.
 # At a late start, the visit may have removed the log of the server that it has seen running.
 : 2>/dev/null >"$log" || log=/dev/null
-env --ignore-environment PATH="$PATH" LANG=C.UTF-8 "$PROGRAM" -D "$data" >"$log" 2>&1 &
+exec_server >"$log" 2>&1 &
 server_pid=$!
 exec 3<> <(:) # never readable, so that read sleeps without a fork
 until [[ -s $data/postmaster.pid && $(<"$data/postmaster.pid") == *ready* ]]; do
@@ -9,4 +9,4 @@ until [[ -s $data/postmaster.pid && $(<"$data/postmaster.pid") == *ready* ]]; do
 	read -t 0.01 -u 3 || true
 done
 # The server removes its catalog caches when it starts, and a first connection would build them.
-cp -r "$data"/../.cache/* "$data"
+cp -r "$data"/../.cache/* "$data" || true

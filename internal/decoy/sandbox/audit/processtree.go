@@ -50,8 +50,13 @@ func (p *processTree) listProcesses() (pids []int) {
 	return pids
 }
 
+// readStat takes the file of the main thread, since that of a server's process is covered.
+func (p *processTree) readStat(pid int) string {
+	return p.ReadFile(fmt.Sprint(pid, "/task/", pid, "/stat"))
+}
+
 func (p *processTree) readStatus(pid int) (status processStatus) {
-	text := p.ReadFile(fmt.Sprint(pid, "/stat"))
+	text := p.readStat(pid)
 	var state string
 	_, _ = fmt.Sscan(text[strings.LastIndexByte(text, ')')+1:], &state, &status.parent, &status.group, &status.session, &status.terminal, &status.foregroundGroup)
 	return status
@@ -76,5 +81,5 @@ func (p *processTree) hasNullInput(pid int) bool {
 
 // isInSessionOfSSHD takes the id that the host has for a thread. A channel's program leads a session of its own.
 func (p *processTree) isInSessionOfSSHD(threadID int) bool {
-	return strings.Contains(p.ReadFile(fmt.Sprint(p.readStatus(p.convertThreadID(threadID)).session, "/stat")), " (sshd) ")
+	return strings.Contains(p.readStat(p.readStatus(p.convertThreadID(threadID)).session), " (sshd) ")
 }

@@ -238,6 +238,9 @@ func (*ReadKernelState) listFields() (requestCode, []any) { return codeReadKerne
 // AddProcesses creates synthetic processes from the files of their directories.
 type AddProcesses struct{ Files []File }
 
+// StatCoverPrefix and a PID name a file of AddProcesses that covers only the file stat of that running process.
+const StatCoverPrefix = "stat."
+
 func (r *AddProcesses) listFields() (requestCode, []any) { return codeAddProcesses, []any{&r.Files} }
 
 // RemoveProcesses removes the synthetic processes from FirstPID to LastPID. The next program's first child
@@ -276,7 +279,7 @@ type OpenTerminal struct{ UID int }
 
 func (r *OpenTerminal) listFields() (requestCode, []any) { return codeOpenTerminal, []any{&r.UID} }
 
-// Start runs Path, or else Shell. It carries stdin, stdout and stderr. Its result, even a
+// Start runs Path, or else Shell. It carries stdin, stdout, stderr and any further descriptors. Its result, even a
 // failure to start, is an Exit record.
 type Start struct {
 	// ProcessID is unique in the sandbox, and is not a PID.

@@ -67,6 +67,13 @@ func (g *guest) addProcesses(files []control.File) error {
 	if err := g.createFiles(files); err != nil {
 		return err
 	}
+	for _, file := range files {
+		if pid, isCover := strings.CutPrefix(file.Path, control.StatCoverPrefix); isCover {
+			if err := g.bindSynthetic(file.Path, "/proc/"+pid+"/stat"); err != nil && !errors.Is(err, unix.ENOENT) { // It may have exited.
+				return err
+			}
+		}
+	}
 	stoppedPIDs, result := g.removeStoppedDaemons(files), make(chan error)
 	go func() { // the seccomp filter of the main thread refuses clone3
 		var err error

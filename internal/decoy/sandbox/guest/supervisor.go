@@ -74,13 +74,15 @@ func (g *guest) reportExit(exit control.Exit) {
 	_, _ = unix.Write(g.exitPipe, record[:]) // fails only if the machine has closed the control socket too
 }
 
-func (g *guest) startProcess(request *control.Start, stdio []int) {
+func (g *guest) startProcess(request *control.Start, descriptors []int) {
 	account, hasTerminal := request.Account, request.Login != control.Login{}
 	attributes := &syscall.ProcAttr{
-		Dir:   account.Home,
-		Env:   request.Environment,
-		Files: []uintptr{uintptr(stdio[0]), uintptr(stdio[1]), uintptr(stdio[2])},
-		Sys:   &syscall.SysProcAttr{Setsid: !request.SharesSession, Setctty: hasTerminal, Credential: g.buildCredential(account)},
+		Dir: account.Home,
+		Env: request.Environment,
+		Sys: &syscall.SysProcAttr{Setsid: !request.SharesSession, Setctty: hasTerminal, Credential: g.buildCredential(account)},
+	}
+	for _, descriptor := range descriptors {
+		attributes.Files = append(attributes.Files, uintptr(descriptor))
 	}
 	var home unix.Stat_t
 	if unix.Stat(account.Home, &home) != nil || home.Mode&unix.S_IFMT != unix.S_IFDIR {

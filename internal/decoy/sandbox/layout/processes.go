@@ -1,7 +1,6 @@
 package layout
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -69,12 +68,7 @@ func (i Imitations) FindPIDs(host hostmodel.Host, protocolName string) (firstPID
 		firstPID = sshdPID + host.DeriveCronPID() - cronPID
 		return firstPID, firstPID
 	}
-	for _, server := range i.Servers {
-		if server.Protocol == protocolName {
-			firstPID, lastPID = cmp.Or(firstPID, server.PID), server.PID
-		}
-	}
-	return firstPID, lastPID
+	return hostmodel.FindDatabasePIDs(protocolName)
 }
 
 // ListProcesses returns the files of each synthetic process but process 1.
