@@ -49,7 +49,7 @@ func newTerminal(c *channel) *terminal {
 	t := &terminal{channel: c, chunkOffsets: []int64{0, 0}, startTime: system.FileSystem.GetTime()}
 	t.eraseKey, t.isUTF8 = byte(findMode(request.Modes, modeErase, '\x7f')), findMode(request.Modes, modeUTF8, 0) != 0
 	system.HasOpenedTerminal = true
-	t.File, t.ColumnCount = t, getColumnCount(request.Size)
+	t.File, t.ColumnCount, t.editor.RowCount = t, getColumnCount(request.Size), getRowCount(request.Size)
 	for slices.ContainsFunc(system.ListProcesses(), func(p *kernel.Process) bool { return p.Terminal != nil && p.Terminal.Index == t.Index }) {
 		t.Index++
 	}
@@ -58,11 +58,15 @@ func newTerminal(c *channel) *terminal {
 	}
 	class := classifyTerminal(request.Term, system.Profile.ListLines(profile.KeyTerminalTypes))
 	t.editor.IsDumb, t.editor.IsXterm = class == classDumb, class == classXterm
-	system.EscalateUnless(class != classOther && hasDefaultModes(request.Modes))
+	system.EscalateUnless(class != classOther && hasDefaultModes(request.Modes) && isImitatedSize(request.Size))
 	return t
 }
 
 func getColumnCount(size shell.Size) int { return int(cmp.Or(uint16(size.Columns), 80)) }
+func getRowCount(size shell.Size) int    { return int(cmp.Or(uint16(size.Rows), 24)) }
+
+// isImitatedSize is false for a single row, on which readline scrolls, and for a single column, which it ignores.
+func isImitatedSize(size shell.Size) bool { return getRowCount(size) > 1 && getColumnCount(size) > 1 }
 
 // hasDefaultModes reports whether modes (RFC 4254, section 8) leaves ICRNL, ISIG,
 // ICANON, ECHO, OPOST and ONLCR on.
@@ -192,6 +196,8 @@ func (t *terminal) resize(size shell.Size) {
 	if size == c.setup.Terminal.Size {
 		return
 	}
+	t.editor.RowCount = getRowCount(size)
+	c.session.system.EscalateUnless(isImitatedSize(size))
 	if c.setup.Terminal.Size, t.ColumnCount = size, getColumnCount(size); t.isEditing {
 		result := t.editor.Resize(t.ColumnCount)
 		c.session.system.EscalateUnless(!result.IsApproximate)

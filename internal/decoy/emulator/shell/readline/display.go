@@ -215,7 +215,9 @@ func (d *display) finishLine() {
 	d.removeHighlight()
 	if width := d.editor.ColumnCount; !d.editor.IsDumb && d.isMultiRow && len(d.shown)%width == 0 {
 		row := d.shown[len(d.shown)-width:]
-		d.writeControl(cursorUp)
+		if len(d.shown)/width-1 <= d.editor.RowCount { // readline moves to no row below that
+			d.writeControl(cursorUp)
+		}
 		d.cursor = 0
 		d.moveCursor(row, width-1)
 		d.writeControl(clearRight + row[width-1:])

@@ -46,8 +46,8 @@ type Editor struct {
 	// IsDumb is true for a terminal without capabilities, IsMultibyte in a UTF-8 locale.
 	IsDumb, IsMultibyte bool
 	// IsXterm is false for a terminal whose editing sequences may differ from xterm's.
-	IsXterm     bool
-	ColumnCount int
+	IsXterm               bool
+	ColumnCount, RowCount int
 	// HasUnknownHistory is true if bash's history may differ from the lines that the editor recalls.
 	HasUnknownHistory bool
 
