@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -14,7 +15,11 @@ type Attempt struct {
 	User       string `json:"user"`
 	Digest     uint64 `json:"digest"`
 	IsAccepted bool   `json:"accepted,omitempty"`
+	// Password is set only for an accepted one that is text of up to maxKeptPasswordSize bytes.
+	Password string `json:"password,omitempty"`
 }
+
+const maxKeptPasswordSize = 128
 
 func compareAttempts(a, b Attempt) int {
 	return cmp.Or(cmp.Compare(a.User, b.User), cmp.Compare(a.Digest, b.Digest))
@@ -29,6 +34,7 @@ func mergeAttempts(sorted, added []Attempt) []Attempt {
 			merged = slices.Insert(merged, index, attempt)
 		}
 		merged[index].IsAccepted = merged[index].IsAccepted || attempt.IsAccepted
+		merged[index].Password = max(merged[index].Password, attempt.Password)
 	}
 	return merged
 }
@@ -75,7 +81,9 @@ func judgeGuess(attempts []Attempt, next guess) (updated []Attempt, isAccepted b
 	if isChosen {
 		return attempts, false
 	}
-	next.IsAccepted = count+1 >= next.AcceptedNumber
+	if next.IsAccepted = count+1 >= next.AcceptedNumber; !next.IsAccepted {
+		next.Password = ""
+	}
 	return mergeAttempts(attempts, []Attempt{next.Attempt}), next.IsAccepted
 }
 
@@ -83,6 +91,9 @@ func judgeGuess(attempts []Attempt, next guess) (updated []Attempt, isAccepted b
 // available owner judges it, which orders the guesses of all connections.
 func (m *Member) TryPassword(ctx context.Context, user, password string, attemptNumber int) (isAccepted bool) {
 	next := guess{Attempt: Attempt{User: user, Digest: xxhash.Sum64String(password)}, AcceptedNumber: attemptNumber}
+	if len(password) <= maxKeptPasswordSize && utf8.ValidString(password) {
+		next.Password = password
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	isJudged := func() bool {
@@ -104,6 +115,19 @@ func (m *Member) TryPassword(ctx context.Context, user, password string, attempt
 	m.record.Attempts, isAccepted = judgeGuess(m.record.Attempts, next)
 	m.synchronizeLocked()
 	return isAccepted
+}
+
+// ListChosenPasswords returns the accepted passwords by user. It follows ReadState.
+func (m *Member) ListChosenPasswords() map[string]string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	passwords := map[string]string{}
+	for _, attempt := range m.record.Attempts {
+		if attempt.Password != "" {
+			passwords[attempt.User] = attempt.Password
+		}
+	}
+	return passwords
 }
 
 // ReadState waits for a majority of the owners, and returns ErrNoQuorum if ctx ends

@@ -8,8 +8,7 @@ import (
 	"decoysplice/internal/persona"
 )
 
-// Only the emulator has seen the password, which is the known issue connectors-9.
-func TestKnownIssueOfALocalClientThatNeedsAPasswordChosenOnAnEmulator(t *testing.T) {
+func TestLocalClientUsesAPasswordThatWasChosenOnAnEmulator(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, lab.Options{AllServices: true, ProxyCount: 1, AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 1, "postgres": 1}})
 	v := c.newVisitor(t, "ssh")
@@ -22,5 +21,6 @@ func TestKnownIssueOfALocalClientThatNeedsAPasswordChosenOnAnEmulator(t *testing
 	database := v.withService("postgres").withLogin("postgres", "chosen")
 	testenv.WaitUntil(t, "the proxy has the persona", func() bool { return database.runOnce("SELECT 1") == "1" })
 	v.waitForGauge("proxy-1", "sessions_active", 0) // Overlapping logins would take a slot.
-	expectContains(t, v.runOnce("PGPASSWORD=chosen psql -h 127.0.0.1 -U postgres -Atc 'SELECT 1'"), "password authentication failed")
+	v.expectOnce("PGPASSWORD=chosen psql -h 127.0.0.1 -U postgres -Atc 'SELECT 7 * 11'", "77")
+	expectContains(t, v.runOnce("PGPASSWORD=other psql -h 127.0.0.1 -U postgres -Atc 'SELECT 1'"), "password authentication failed")
 }

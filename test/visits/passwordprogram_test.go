@@ -33,8 +33,18 @@ func TestHashesOfThePersonaAreNoWriteOfTheVisit(t *testing.T) {
 	root.waitForExportedText(`"destfile":"/etc/shadow"`, 1)
 }
 
-// The slot writes the hashes only once a command has named such a program.
-func TestKnownIssueOfAProgramThatCallsSuWithoutNamingIt(t *testing.T) {
+func TestProgramThatCallsSuWithoutNamingItIsAccepted(t *testing.T) {
 	root, admin := startAdminLab(t)
-	admin.expectOnce("echo "+root.Password+` | perl -e 'exec "s" . "u", "-c", "id -un"' 2> /dev/null || echo rejected`, "rejected")
+	admin.expectOnce("echo "+root.Password+` | perl -e 'exec "s" . "u", "-c", "id -un"' 2> /dev/null || echo rejected`, "root")
+}
+
+func TestScriptOfAnEarlierConnectionCallsSu(t *testing.T) {
+	root, admin := startAdminLab(t)
+	admin.expectOnce("echo 'echo "+root.Password+" | su -c whoami 2> /dev/null' > script; echo written", "written")
+	admin.expectOnce(trigger, triggerReply)
+	var hashes visitReads
+	hashes.add(root, "grep ^root: /etc/shadow")
+	root.expectOnce("su -c whoami", "root") // It needs no password.
+	hashes.expectUnchanged()
+	admin.expectOnce("sh script", "root")
 }

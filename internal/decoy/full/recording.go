@@ -27,7 +27,7 @@ func (s *sandboxSlot) startRecording() {
 	r.startOnce.Do(func() {
 		var err error
 		if r.destination != nil {
-			r.recorder, err = s.sandbox.StartRecording(*r.destination, &r.causes)
+			r.recorder, err = s.sandbox.StartRecording(*r.destination, &r.causes, s.preparePrivilegedProgram)
 		}
 		if err != nil {
 			recordingWarnings.Do(func() { slog.Warn("the programs and files of a slot are not recorded", "error", err) })

@@ -3,7 +3,6 @@ package full
 import (
 	"cmp"
 	"context"
-	"maps"
 
 	"decoysplice/internal/decoy/sandbox"
 	"decoysplice/internal/protocol"
@@ -44,9 +43,7 @@ func (s *slotService) openSession(ctx context.Context, binding protocol.Binding)
 		if len(s.binding.Listeners) > 0 {
 			conn = preparingConn{Conn: conn, slot: s.sandboxSlot, user: binding.Login.User}
 		}
-		if len(binding.Passwords[shell.Protocol]) > 0 && sandbox.HasIDRanges() {
-			conn = &passwordConn{Conn: conn, slot: s.sandboxSlot, passwords: maps.Clone(binding.Passwords[shell.Protocol]), due: map[string]string{}}
-		}
+		s.passwords.addPasswords(binding.Passwords[shell.Protocol])
 		conn = s.sandbox.AddState(conn, binding, s.addLoginUser)
 	}
 	if s.recording.destination != nil {

@@ -202,6 +202,7 @@ type sandboxSlot struct {
 	hasPostgresClient atomic.Bool
 	// flushFailureCount counts the latest snapshots in which a database could have lacked rows.
 	flushFailureCount atomic.Int64
+	passwords         pendingPasswords
 	recording         recording
 	recovery          recoveryState
 	records           recordState

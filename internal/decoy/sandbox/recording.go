@@ -15,7 +15,7 @@ import (
 
 // StartRecording must follow Bind. The caller closes the result after the sandbox,
 // and does not reset that.
-func (s *Sandbox) StartRecording(destination audit.Destination, causes *audit.CauseTracker) (*audit.Recorder, error) {
+func (s *Sandbox) StartRecording(destination audit.Destination, causes *audit.CauseTracker, preparePrivilegedProgram func(path string)) (*audit.Recorder, error) {
 	if !HasIDRanges() {
 		return nil, errors.New("fanotify needs root")
 	}
@@ -25,7 +25,7 @@ func (s *Sandbox) StartRecording(destination audit.Destination, causes *audit.Ca
 	}
 	return audit.Start(audit.Options{
 		PID: s.process.Pid, Source: s.getSource(), BootTime: s.startTime, BindTime: s.bindTime, InitialFiles: initialFiles, IsReplacement: s.isReplacement, Destination: destination,
-		GetRestoreTime: s.lateReplay.restoreTime.Load, IsDeltaTime: s.appliedDeltas.hasChangeTime, Causes: causes,
+		GetRestoreTime: s.lateReplay.restoreTime.Load, IsDeltaTime: s.appliedDeltas.hasChangeTime, Causes: causes, PreparePrivilegedProgram: preparePrivilegedProgram,
 		ProcDirectory:  audit.ProcDirectory{ListPIDs: s.procDirectory.listPIDs, ReadFile: s.procDirectory.readFile, ReadLink: s.procDirectory.readLink},
 		OpenUpperLayer: s.openUpperLayer, IsRunningScript: func() bool { return s.scriptCount.Load() > 0 },
 	})

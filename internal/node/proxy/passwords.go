@@ -1,14 +1,19 @@
 package proxy
 
 import (
+	"context"
 	"maps"
+	"slices"
 
+	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
+	"decoysplice/internal/visit"
 )
 
 // bindShellPasswords follows the login. A user other than root can give its password to passwd, and root's to su.
 func (c *connection) bindShellPasswords() {
+	defer c.bindChosenPasswords()
 	user := c.binding.Login.User
 	if c.binding.Protocol != shell.Protocol || user == "root" {
 		return
@@ -25,6 +30,27 @@ func (c *connection) bindShellPasswords() {
 	c.binding.Passwords = protocol.Passwords{shell.Protocol: passwords}
 }
 
+// bindChosenPasswords adds those that the source has chosen for the databases of the session's slot, since only an emulator may have seen them.
+func (c *connection) bindChosenPasswords() {
+	key := visit.NewKey(c.binding)
+	for _, key.Protocol = range []string{"postgres", "mysql"} {
+		isOpen := func(account persona.Account) bool { return account.Protocol == key.Protocol && account.AnyPassword }
+		if !c.sharesMachine() || !c.binding.SharesSlotWith(key.Protocol) || !slices.ContainsFunc(c.Persona().Accounts, isOpen) {
+			continue
+		}
+		observer := c.server.visits.Observe(key)
+		ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
+		if _, _, err := observer.ReadState(ctx); err == nil { // Without its owners, that database has no login either.
+			if c.binding.Passwords == nil {
+				c.binding.Passwords = protocol.Passwords{}
+			}
+			c.binding.Passwords[key.Protocol] = observer.ListChosenPasswords()
+		}
+		cancel()
+		observer.Leave()
+	}
+}
+
 // listDatabasePasswords supplies protocol.Binding.Passwords.
 func (c *connection) listDatabasePasswords() protocol.Passwords {
 	const maxUserCount = 64 // The slot's first local client waits for the creation of all.
@@ -35,6 +61,11 @@ func (c *connection) listDatabasePasswords() protocol.Passwords {
 			users[account.User] = account.Password
 		}
 	}
-	maps.Copy(passwords, c.binding.Passwords)
+	for name, bound := range c.binding.Passwords {
+		if passwords[name] == nil {
+			passwords[name] = map[string]string{}
+		}
+		maps.Copy(passwords[name], bound)
+	}
 	return passwords
 }

@@ -48,6 +48,8 @@ type Options struct {
 	// IsRunningScript reports whether the programs in the session of process 1 are the machine's own.
 	IsRunningScript func() bool
 	ProcDirectory   ProcDirectory
+	// PreparePrivilegedProgram, unless it is nil, runs before a set-user-ID program gives its caller another user.
+	PreparePrivilegedProgram func(path string)
 	// Causes must have a session.
 	Causes *CauseTracker
 	Destination

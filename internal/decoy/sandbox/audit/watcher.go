@@ -94,10 +94,19 @@ func readEvents(group int, handle func(file *os.File, threadID int)) (size int) 
 // handleProgram runs while the thread waits in execve.
 func (w *watcher) handleProgram(executable *os.File, threadID int) {
 	defer executable.Close()
-	if recorder, _ := w.findRecorder(executable); recorder != nil {
+	if recorder, status := w.findRecorder(executable); recorder != nil {
 		recorder.addProgram(executable, threadID)
+		if prepare := recorder.options.PreparePrivilegedProgram; prepare != nil && changesUser(status, threadID) {
+			prepare(getPath(executable))
+		}
 	}
 	allowAccess(w.programGroup, executable)
+}
+
+// changesUser takes the status of a program that the thread is about to run. The owner of a thread's directory is its effective user.
+func changesUser(program *unix.Statx_t, threadID int) bool {
+	var thread unix.Stat_t
+	return program.Mode&unix.S_ISUID != 0 && unix.Stat(fmt.Sprint("/proc/", threadID), &thread) == nil && thread.Uid != program.Uid
 }
 
 func allowAccess(group int, file *os.File) {
