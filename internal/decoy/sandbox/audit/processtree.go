@@ -50,8 +50,11 @@ func (p *processTree) listProcesses() (pids []int) {
 	return pids
 }
 
-// readStat takes the file of the main thread, since that of a server's process is covered.
+// readStat takes the file of the main thread if that of the process is covered, as a server's is.
 func (p *processTree) readStat(pid int) string {
+	if stat := p.ReadFile(fmt.Sprint(pid, "/stat")); stat != "" {
+		return stat
+	}
 	return p.ReadFile(fmt.Sprint(pid, "/task/", pid, "/stat"))
 }
 
