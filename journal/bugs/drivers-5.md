@@ -9,4 +9,4 @@ State: fixed
 - **Failed attempt:** the first version also redirected the newline of `(cat) >> f`. bash applies a subshell's redirections only in the child.
 - **Cost:** none seen.
 - **Test:** `TestNewlineAfterAnInterruptFollowsRedirectionsOutsideLists` and a case of `TestProgramReadsTerminalInCanonicalMode` fail without the fix. The script passes. Of 44 interrupted commands in a lab, 43 then matched a slot, both in a handoff and at the next login.
-- **Narrower case, without a test:** the other one, `{ cat; } >> f | cat`, has status 130 on the emulator and 0 in a slot, and its handoff fails, as before the fix. Presumably the emulator keeps the pipe open during the redirection, or the signal races with the end of the last stage's input.
+- **The other one,** `{ cat; } >> f | cat`, had status 130 on the emulator and 0 in a slot. The emulator kept the pipe open during the redirection of a whole stage. It now closes it, which another case of `TestProgramReadsTerminalInCanonicalMode` shows.

@@ -113,6 +113,8 @@ func TestProgramReadsTerminalInCanonicalMode(t *testing.T) {
 		{"sleep 600; echo skipped", "\x03", "^C\r\n"},
 		{"echo $?", "", "130\r\n"},
 		{"if cat; then :; else echo continued; fi", "\x03", "^C\r\ncontinued\r\n"},
+		{"{ cat; } >> f | cat", "\x03", "^C\r\n"},
+		{"echo $?", "", "0\r\n"}, // The last stage has read the end of its input.
 		{":; if cat; then :; else echo skipped; fi", "\x03", "^C\r\n"},
 	} {
 		client.SendKeys(step.line)

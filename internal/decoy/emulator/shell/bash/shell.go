@@ -187,7 +187,29 @@ func (s *interpreter) runSource(source string, isLast bool) {
 		s.cutPoints = map[*syntax.Stmt]bool{}
 		addCutPoints(s.cutPoints, file.Stmts...)
 	}
-	s.runList(file.Stmts, isLast)
+	if s.isInteractive && s.Parent == nil {
+		s.runLines(source, file.Stmts)
+	} else {
+		s.runList(file.Stmts, isLast)
+	}
+}
+
+// runLines runs each line of a pasted block as a list of its own, so that Ctrl-C abandons only that line.
+func (s *interpreter) runLines(source string, statements []*syntax.Stmt) {
+	start := 0
+	for index, statement := range statements {
+		if index+1 < len(statements) && !hasLineBreak(source, statement, statements[index+1]) {
+			continue
+		}
+		s.isInterrupted = false
+		s.runList(statements[start:index+1], false)
+		start = index + 1
+	}
+}
+
+func hasLineBreak(source string, previous, next *syntax.Stmt) bool {
+	separator := source[min(previous.End().Offset(), next.Pos().Offset()):next.Pos().Offset()]
+	return strings.Contains(strings.ReplaceAll(separator, "\\\n", ""), "\n")
 }
 
 // fork starts main in a subshell.

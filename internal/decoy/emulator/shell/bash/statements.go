@@ -72,7 +72,12 @@ func (s *interpreter) runStatement(statement *syntax.Stmt, at position) {
 	case *syntax.Subshell:
 		s.runSubshell(command, statement.Redirs)
 	default:
-		s.runRedirected(statement.Redirs, func() { s.runCompound(command, at) })
+		s.runRedirected(statement.Redirs, func() {
+			if at == inOwnProcess {
+				s.ReleaseReplacedFiles()
+			}
+			s.runCompound(command, at)
+		})
 	}
 	if statement.Negated && !s.isExiting {
 		s.status = 1 - min(s.status, 1)

@@ -143,6 +143,9 @@ func (p *Process) Fork(files [3]File, main func(*Process) int) *Process {
 	return p.Start(child, main)
 }
 
+// ReleaseReplacedFiles closes the pipes that a redirection has replaced for the rest of p's life.
+func (p *Process) ReleaseReplacedFiles() { p.heldFiles = p.Files }
+
 // Exec replaces the program that ps shows. It then yields, so that all stages of
 // a pipeline have their names before any of them runs.
 func (p *Process) Exec(arguments, environment []text.Text) {
