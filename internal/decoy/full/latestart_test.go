@@ -25,8 +25,8 @@ func TestDatabasesStartWithoutTheVisitsProgramsAndDirectories(t *testing.T) {
 	v.expectReply(mysql.Name, "first", "SELECT count(*) + 21 FROM seeded.t", "22")
 }
 
-// describeDatabases uses patterns, since the names of the data directories would start both servers.
-const describeDatabases = `ps -u postgres,mysql -o pid,ppid,lstart,comm
+// describeDatabases uses patterns, since the names of the data directories would start both servers. It omits backends, which come and go.
+const describeDatabases = `ps -u postgres,mysql -o pid=,ppid=,lstart=,comm= | awk '$1 <= 777'
 	stat --format="%n %A %U:%G %y" /lost+found /var /var/l[i]b /var/l[i]b/{m[y]sql,p[o]stgresql}`
 
 func TestRealDatabasesShowWhatTheirImitationsHaveShown(t *testing.T) {
