@@ -1,4 +1,4 @@
-# Faults, waves and hours at the limits
+# Faults, waves and a soak at the limits
 
 A model that wrote the fixes of [limits-7](bugs/limits-7.md), [admission-blind](bugs/admission-blind.md) and [unread-output](bugs/unread-output.md) made these runs, with the shipped timeouts.
 The overloads had six cores of a 32-core AMD EPYC VM. **Other work kept that machine at a load average of 100 to 290**, and in one sample its hypervisor withheld a fifth of those cores. Each row is one run.
@@ -28,6 +28,10 @@ The scripts of `peak.yaml` with a ramp of 15 s and three proxies. One was killed
 | Plain | 9,706 | 91%; 100% |
 | Each node stops for 30 ms of every 100 | 9,061 | 33%; 100% |
 | The same beside two busy loops with `nice -n 19`, at 7% of idle time | 8,588 | 5%; 78% |
+
+## Visits without faults
+
+`soak-visits.yaml --proxies 3 --agents 3 --resource-interval 30s` ran on the shared cores. In its first 78 samples, about 39 minutes, none of 66 resources grew by the checker's rule. A whole hour was not run.
 
 ## Earlier observations
 
