@@ -28,12 +28,22 @@ func TestUnfinishedLineOfAThirdPartyWaitsOnlyForItsTimeout(t *testing.T) {
 	h.sendOutput(0, "line\n", protocol.Stream)
 	h.expectEffects("deliver line\n")
 	for range 2 {
-		h.sendOutput(0, "Pass", protocol.Stream)
+		h.sendOutput(0, "Pass\t", protocol.Stream)
 		h.advanceClock(0)
 		h.advanceClock(lineTimeout - 1)
 		h.sendOutput(0, "word: ", protocol.Stream)
 		h.expectEffects()
 		h.advanceClock(1)
-		h.expectEffects("deliver Pass", "deliver word: ")
+		h.expectEffects("deliver Pass\t", "deliver word: ")
 	}
+}
+
+func TestEchoOfAThirdPartyDoesNotWaitForItsLine(t *testing.T) {
+	h := newHarness(t, Options{})
+	h.isExternal = true
+	h.machine.HandleInput(protocol.Message{Flags: protocol.Interactive | protocol.Continue, Data: []byte("a")})
+	h.advanceClock(0)
+	h.expectEffects("send 0 a")
+	h.sendOutput(0, "a", protocol.Stream)
+	h.expectEffects("deliver a")
 }

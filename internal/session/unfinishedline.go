@@ -21,7 +21,7 @@ const (
 // The output is delivered no earlier than releaseTime.
 func (dl *deliverer) completeLine(x *exchange, c *channel) (extended protocol.Message, releaseTime time.Duration) {
 	extended = c.actual.messages[0]
-	if !extended.Has(protocol.Stream) || x.isEcho(extended) || dl.pinCause != "" || !dl.pool.IsExternal(dl.primary.decoy) {
+	if !extended.Has(protocol.Stream) || x.isEcho(extended) || x.interactive && !x.submitted || dl.pinCause != "" || !dl.pool.IsExternal(dl.primary.decoy) {
 		return extended, 0
 	}
 	sizeLimit, last := len(extended.Data)+lineLookahead, extended
@@ -45,5 +45,5 @@ func (dl *deliverer) completeLine(x *exchange, c *channel) (extended protocol.Me
 
 // endsLine is also true of most binary data, such as the acknowledgements of scp.
 func endsLine(output protocol.Message) bool {
-	return output.Has(protocol.End) || len(output.Data) == 0 || output.Data[len(output.Data)-1] < ' '
+	return output.Has(protocol.End) || len(output.Data) == 0 || output.Data[len(output.Data)-1] < ' ' && !bytes.HasSuffix(output.Data, []byte("\t"))
 }

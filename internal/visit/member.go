@@ -121,7 +121,7 @@ func (m *Member) Enter(ctx context.Context) (State, error) {
 	case m.record.HasOtherWriter(m.session.SessionID):
 		return State{}, ErrLost
 	default:
-		m.intent, m.keepsVisit = intentHold, m.keepsVisit || !m.record.hasBlobs()
+		m.intent, m.keepsVisit = intentHold, m.keepsVisit || !m.record.hasBlobs() && !m.record.Pin.HasOtherWriter(m.session.SessionID)
 	}
 	return m.record.State, nil
 }

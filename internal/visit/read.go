@@ -39,11 +39,12 @@ func (s State) getDeltas(latest State) (deltaLog, error) {
 	return latest.Log, nil
 }
 
-// keepLogLocked lets a connection that has not logged in keep a visit, unless blobs of its log are lost.
+// keepLogLocked lets a connection that has not logged in keep a visit, unless blobs of its log are lost,
+// or a third-party decoy has its writes.
 func (m *Member) keepLogLocked() {
 	state := &m.committed
 	switch {
-	case m.keepsVisit || m.isObserver() || state.Version == 0 || !state.isLogOpen():
+	case m.keepsVisit || m.isObserver() || state.Version == 0 || !state.isLogOpen() || state.Pin.HasOtherWriter(m.session.SessionID):
 	case !state.hasBlobs():
 		m.keepsVisit = true
 	default:

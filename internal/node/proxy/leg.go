@@ -43,6 +43,9 @@ type leg struct {
 func (r *relay) openLeg(ctx context.Context, l *leg) {
 	defer r.recoverPanic()
 	lease, err := r.openLease(ctx, r.addCallbacks(l.request))
+	if err == nil && l.request.Binding.NeedsEarlierWrites {
+		r.visit.member.KeepVisit()
+	}
 	if err == nil && l.excerptVersion > 0 {
 		if err = r.replayEarlierConnections(ctx, lease, l.request.Binding, l.excerptVersion); err != nil {
 			lease.Close()
