@@ -45,5 +45,6 @@ func TestEchoOfAThirdPartyDoesNotWaitForItsLine(t *testing.T) {
 	h.advanceClock(0)
 	h.expectEffects("send 0 a")
 	h.sendOutput(0, "a", protocol.Stream)
+	h.advanceClock(lineTimeout - 1)
 	h.expectEffects("deliver a")
 }

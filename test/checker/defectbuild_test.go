@@ -33,7 +33,7 @@ var defects = []struct{ name, file, anchor, code string }{
 	{"corrupt an upload", effectsFile, sendAnchor, `if len(input.Data) > 9999 { input.Data = defectbytes.Clone(input.Data); input.Data[9999]++ }`},
 	{"no voters", rulesFile, "IsRisky(protocolName, command string) bool {", "return false"},
 	{"no voters", rulesFile, "HasRiskyRules(protocolName string) bool {", "return false"},
-	{"roll state back", "internal/session/legfailure.go", "isStateDetermined() bool {", "return true"},
+	{"roll state back", "internal/session/determinism.go", "scanDeterminism() (isDeterministic, hasShownTime bool) {", "return true, false"},
 }
 
 // buildWithDefect returns the one executable that has all defects, with only defectName active.
