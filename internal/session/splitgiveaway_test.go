@@ -2,6 +2,7 @@ package session
 
 import (
 	"testing"
+	"time"
 
 	"decoysplice/internal/protocol"
 )
@@ -41,10 +42,10 @@ func TestUnfinishedLineOfAThirdPartyWaitsOnlyForItsTimeout(t *testing.T) {
 func TestEchoOfAThirdPartyDoesNotWaitForItsLine(t *testing.T) {
 	h := newHarness(t, Options{})
 	h.isExternal = true
-	h.machine.HandleInput(protocol.Message{Flags: protocol.Interactive | protocol.Continue, Data: []byte("a")})
+	h.sendInput("a", protocol.Interactive)
 	h.advanceClock(0)
 	h.expectEffects("send 0 a")
+	h.advanceClock(time.Second) // The paced time passes.
 	h.sendOutput(0, "a", protocol.Stream)
-	h.advanceClock(lineTimeout - 1)
 	h.expectEffects("deliver a")
 }
