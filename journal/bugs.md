@@ -34,10 +34,8 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 
 | Bug | Title | Also |
 |---|---|---|
-| [accepted-loss-mark](bugs/accepted-loss-mark.md) | replacing the capture machines removes the mark of an accepted loss |  |
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
 | [cell-drain](bugs/cell-drain.md) | a cell that is cut off keeps confirming writes after its drain |  |
-| [connectors-9](bugs/connectors-9.md) | a local `psql` rejects the password of the latest login if that was on an emulator |  |
 | [core-7](bugs/core-7.md) | a cell whose capture nodes are silent keeps its shards for over 3 s |  |
 | [failover-times-2](bugs/failover-times-2.md) | the loss of a slot changes file times |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
@@ -55,7 +53,6 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [peak-7](bugs/peak-7.md) | votes with too few decoys let a giveaway through |  |
 | [quota-1](bugs/quota-1.md) | concurrent uploads pass their source's bound |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
-| [services-1](bugs/services-1.md) | the start of a database shows in `ps` |  |
 | [slot-start-1](bugs/slot-start-1.md) | handoffs time out while the kernel's network lock is contended |  |
 | [spec-19](bugs/spec-19.md) | the overlay cannot rename a directory of the image |  |
 
@@ -78,6 +75,8 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 
 | Bug | Title | Also |
 |---|---|---|
+| [acceptance-on-one-node](bugs/acceptance-on-one-node.md) | the time of an accepted loss could stay on one capture node |  |
+| [accepted-loss-mark](bugs/accepted-loss-mark.md) | replacing the capture machines removes the mark of an accepted loss |  |
 | [access-1](bugs/access-1.md) | erased controllers accept a revoked operator until a node polls |  |
 | [access-2](bugs/access-2.md) | a revocation leaves a proxy's link to its local agent open |  |
 | [access-3](bugs/access-3.md) | proxies with different identity secrets go undetected |  |
@@ -157,8 +156,15 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [capture-15](bugs/capture-15.md) | a second `capture retire` stopped all replies (also operator-20) | operator-20 |
 | [capture-16](bugs/capture-16.md) | archived records counted as lost |  |
 | [cell-erased](bugs/cell-erased.md) | the loss of all disks of a cell can go unreported |  |
+| [cell-merge](bugs/cell-merge.md) | exports repeated uploads after cells were merged |  |
 | [cell-move-files](bugs/cell-move-files.md) | a visit's files stay with its former owners |  |
 | [cell-stale-proxy](bugs/cell-stale-proxy.md) | a restarted proxy asks the owners of before a change |  |
+| [changelog-1](bugs/changelog-1.md) | a mapped write to a file of the image was in no record |  |
+| [changelog-2](bugs/changelog-2.md) | the rows of a locked MyISAM table in the database `mysql` vanished |  |
+| [changelog-3](bugs/changelog-3.md) | writes by `sendfile` and `splice` were in no record |  |
+| [changelog-4](bugs/changelog-4.md) | an empty MyISAM or Aria table kept a busy visit dirty |  |
+| [changelog-5](bugs/changelog-5.md) | each output waits while a large file is hashed |  |
+| [changelog-6](bugs/changelog-6.md) | a busy visit that had fallen back stayed dirty, and was lost with its host |  |
 | [changes-1](bugs/changes-1.md) | `config apply` destroyed slots that had the only copy of a visit's writes |  |
 | [changes-2](bugs/changes-2.md) | removing a protocol from a full machine closed the visits in its slots |  |
 | [changes-3](bugs/changes-3.md) | the connections of a removed proxy hung |  |
@@ -210,6 +216,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [connectors-6](bugs/connectors-6.md) | the connections of a relayed raw visit reach different servers |  |
 | [connectors-7](bugs/connectors-7.md) | with `--real`, each SMTP handoff logs the slot's own `main.cf` as the session's file |  |
 | [connectors-8](bugs/connectors-8.md) | with `--real`, queue ids lose four digits at the handoff |  |
+| [connectors-9](bugs/connectors-9.md) | a local `psql` rejects the password of the latest login if that was on an emulator |  |
 | [connectors-10](bugs/connectors-10.md) | two voters of a session write on one third-party server |  |
 | [connectors-11](bugs/connectors-11.md) | further voters replay a session's writes on third-party servers that already have them |  |
 | [console-1](bugs/console-1.md) | the overview understated handoff stalls |  |
@@ -246,6 +253,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [credits-5](bugs/credits-5.md) | a write whose long output is cut off loses the visit |  |
 | [credits-6](bugs/credits-6.md) | a key that forces `internal-sftp` with arguments gets no SFTP |  |
 | [credits-7](bugs/credits-7.md) | psycopg's pipeline hangs over TLS |  |
+| [directory-time](bugs/directory-time.md) | a scan of a busy PostgreSQL sometimes failed |  |
 | [disk-health](bugs/disk-health.md) | `health` missed failed disks, and a failed cache of the settings stayed old |  |
 | [drain-download-1](bugs/drain-download-1.md) | a stalled download ended after a drain had moved it |  |
 | [drivers-1](bugs/drivers-1.md) | an upload on stdin is named after the command's first redirection |  |
@@ -289,6 +297,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [fleet-4](bugs/fleet-4.md) | the egress of a forward that escalates is hidden as a replay's |  |
 | [fleet-5](bugs/fleet-5.md) | a long line that arrives in pieces prevents the handoff |  |
 | [fleet-7](bugs/fleet-7.md) | a slot's mount table lists the CPU counts of other visits |  |
+| [fleet-8](bugs/fleet-8.md) | a slot from a database's pool contradicted the visit's earlier shell |  |
 | [follow-1](bugs/follow-1.md) | a connection follows its visit to another decoy than its slot's |  |
 | [follower-retraction](bugs/follower-retraction.md) | a follower kept events that a takeover or handoff voided later |  |
 | [former-retention](bugs/former-retention.md) | a capture node with unusable credentials applies a removed retention |  |
@@ -322,6 +331,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [handoff-21](bugs/handoff-21.md) | the body of a refused here-document runs as commands |  |
 | [harmless-inputs](bugs/harmless-inputs.md) | harmless inputs prevent or delay the handoffs of a third-party visit |  |
 | [header-check](bugs/header-check.md) | the header check rejected three kinds of correct segment |  |
+| [health-leads](bugs/health-leads.md) | `health` and `config apply` passed in three states that put records or sessions at risk |  |
 | [histfile-1](bugs/histfile-1.md) | Up across two equal saved lines prevented every handoff |  |
 | [histfile-3](bugs/histfile-3.md) | Up, Ctrl-U and Down prevented every handoff |  |
 | [histfile-4](bugs/histfile-4.md) | on a dumb terminal, Up from a long line to a short one prevented every handoff |  |
@@ -395,12 +405,14 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [limits-2](bugs/limits-2.md) | a database's slot with a nearly full disk got an archive that no host could restore |  |
 | [limits-3](bugs/limits-3.md) | four slow snapshots stopped all archives of their host |  |
 | [limits-4](bugs/limits-4.md) | load removed every standby |  |
+| [limits-5](bugs/limits-5.md) | many small writes on an emulator stalled each login, and prevented the visit's handoffs |  |
 | [limits-6](bugs/limits-6.md) | a snapshot crashed a PostgreSQL with a full disk, and logins were told that their password was wrong |  |
 | [limits-7](bugs/limits-7.md) | admitted uploads got no reply for up to 35 s |  |
 | [limits-8](bugs/limits-8.md) | archives took the space that owners reserve for small visits |  |
 | [login-1](bugs/login-1.md) | `passwd` and `su` rejected the persona's passwords |  |
 | [login-loss](bugs/login-loss.md) | a session is reset just after its login was confirmed |  |
 | [login-rules](bugs/login-rules.md) | a timeout of a login's check admitted the credential |  |
+| [lost-transcript](bugs/lost-transcript.md) | a moved session with a long transcript panicked a second later |  |
 | [machineloss-1](bugs/machineloss-1.md) | a returning proxy closes the slots of sessions that were taken over |  |
 | [machines-0](bugs/machines-0.md) | with its table deleted, a stopped agent's machine reflects a decoy's bytes | journal-23 |
 | [machines-1](bugs/machines-1.md) | a bridged link is brought down only once |  |
@@ -493,6 +505,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [public-4](bugs/public-4.md) | the sinkhole refused all but three ports |  |
 | [public-5](bugs/public-5.md) | a generic reply has the decoy's link address |  |
 | [public-6](bugs/public-6.md) | eth0 has carried no packet |  |
+| [public-7](bugs/public-7.md) | `cause` had two JSON types in Cowrie events |  |
 | [quorum-1](bugs/quorum-1.md) | a crash of the only agent gave the latest visits a fresh machine |  |
 | [quorum-2](bugs/quorum-2.md) | an erased owner and the empty third outvoted a visit's record |  |
 | [quorum-3](bugs/quorum-3.md) | with two agents, the loss of one and of the witness stops every visit |  |
@@ -505,6 +518,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [record2-2](bugs/record2-2.md) | a client that reused its port got no reset when its proxy was lost |  |
 | [record2-3](bugs/record2-3.md) | an orderly stop of a proxy stalled writing sessions for 6 s |  |
 | [record2-4](bugs/record2-4.md) | a scan of the transcript stalled SQL sessions after each pause |  |
+| [record2-6](bugs/record2-6.md) | an orderly stop of a full host with a full disk destroyed its busy visits |  |
 | [record-1](bugs/record-1.md) | the second copy after a drain erases the visit |  |
 | [record-2](bugs/record-2.md) | the sessions of a killed external decoy closed instead of failing over |  |
 | [record-3](bugs/record-3.md) | a half-close truncates slow replies |  |
@@ -531,6 +545,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [release-2](bugs/release-2.md) | one byte of typed text made a false continuation prompt |  |
 | [removed-slot](bugs/removed-slot.md) | an outdated owner blocked every login of a visit |  |
 | [repeat-1](bugs/repeat-1.md) | a takeover could hide acknowledged bytes |  |
+| [repeated-records](bugs/repeated-records.md) | a retraction also named the record that replaced its original |  |
 | [replay-checkpoint](bugs/replay-checkpoint.md) | an idle session is reset by a takeover while its follower replays |  |
 | [report-on-stop](bugs/report-on-stop.md) | an orderly stop loses the last reports of files |  |
 | [requestlog-1](bugs/requestlog-1.md) | a log of generic requests replayed a wrong history | requestlog-2, requestlog-3, requestlog-4, requestlog-5, requestlog-6 |
@@ -552,6 +567,11 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [retype-5](bugs/retype-5.md) | a typed-ahead paste with a refused command made the next login hang |  |
 | [reunion-2](bugs/reunion-2.md) | a short fault during a joint replay closes healthy connections |  |
 | [reused-tuple](bugs/reused-tuple.md) | `TestGate` intermittently could not bind its port |  |
+| [review2-1](bugs/review2-1.md) | the echo of the key 1 waited 250 ms on a third-party Telnet decoy |  |
+| [review2-2](bugs/review2-2.md) | a handoff did not verify what a writing connection had read before its write |  |
+| [review2-4](bugs/review2-4.md) | a Telnet client that had refused echo lost output that repeated its line |  |
+| [review2-5](bugs/review2-5.md) | a source that retried stayed refused after its third-party server had restarted |  |
+| [review2-6](bugs/review2-6.md) | a giveaway that was split after a tab was delivered |  |
 | [revisit-1](bugs/revisit-1.md) | a refused terminal line makes the visit lose its writes | revisit-3 |
 | [revisit-2](bugs/revisit-2.md) | a copy changes a value that the attacker has read back |  |
 | [revisit-4](bugs/revisit-4.md) | a full SQL server reported the right password as wrong |  |
@@ -565,6 +585,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [rolling-1](bugs/rolling-1.md) | a node that was upgraded after the controllers kept the earlier owners of visits |  |
 | [rolling-2](bugs/rolling-2.md) | a drain and `config apply` ended visits that the agent did not know |  |
 | [rolling-3](bugs/rolling-3.md) | `health` never passed with a protocol that only cheap servers have |  |
+| [rolling-4](bugs/rolling-4.md) | a visit expired under a login that waited for its owners |  |
 | [rs-2](bugs/rs-2.md) | naming `su` logged a write of `/etc/shadow`, and changed its time |  |
 | [rs-4](bugs/rs-4.md) | a client whose segments were fragmented could not log in |  |
 | [rs-5](bugs/rs-5.md) | a window change beside typed keys prevents the handoff |  |
@@ -576,7 +597,9 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [saved-servers-1](bugs/saved-servers-1.md) | a removed program emptied tables at a restore, and a hanging server prevented the restore |  |
 | [saved-servers-2](bugs/saved-servers-2.md) | the timeout of a snapshot, or of its connection to a database, destroyed the slot |  |
 | [scp-directories](bugs/scp-directories.md) | the names of `scp -r` uploads lacked their directories |  |
+| [screen-height](bugs/screen-height.md) | a long line that ends at the right edge prevented every handoff |  |
 | [second-cluster](bugs/second-cluster.md) | an erased first controller with its original file founds a second cluster, which misses revocations and drains |  |
+| [services-1](bugs/services-1.md) | the start of a database shows in `ps` |  |
 | [services-2](bugs/services-2.md) | local clients of a database are not checked against the persona's passwords |  |
 | [services-3](bugs/services-3.md) | `systemctl` does not control the databases |  |
 | [services-4](bugs/services-4.md) | a login to a database depends on the slot's client program |  |
@@ -623,12 +646,15 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [spool-drain](bugs/spool-drain.md) | an agent counted as drained while only it had some events |  |
 | [spool-read](bugs/spool-read.md) | one failed read of the spool kept its events from the log |  |
 | [starvation-1](bugs/starvation-1.md) | visits that only write take the slots of escalations |  |
+| [stix-count](bugs/stix-count.md) | a sighting counted one download four times |  |
 | [stix-versions](bugs/stix-versions.md) | a STIX indicator's `modified` went backwards |  |
 | [stock-1](bugs/stock-1.md) | over IPv6, a forward to `localhost` or the machine's own address failed |  |
 | [stock-2](bugs/stock-2.md) | a forward to the machine's own port 25 or 23 was refused |  |
 | [stock-3](bugs/stock-3.md) | a handoff from a third-party database loses a confirmed COMMIT |  |
 | [stock-4](bugs/stock-4.md) | on a third-party decoy, writes that resemble reads are lost |  |
+| [stock-5](bugs/stock-5.md) | a raw client that half-closes before it sends loses the server's output |  |
 | [stock-6](bugs/stock-6.md) | a visit is served by a third-party server that has restarted empty |  |
+| [stock-7](bugs/stock-7.md) | one `INSERT DELAYED` cost a departed visit its database |  |
 | [stopped-switch](bugs/stopped-switch.md) | a stopped switch sent a moved flow to its former owner, which reset it |  |
 | [store-1](bugs/store-1.md) | a visit that had damaged its database never got an archive |  |
 | [store-3](bugs/store-3.md) | a damaged suspended slot hid its visit's current archive |  |
@@ -686,6 +712,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [trace-4](bugs/trace-4.md) | an idle session that had read a volatile file was lost with its host |  |
 | [trace-5](bugs/trace-5.md) | an idle archive could be a minute late |  |
 | [trace-6](bugs/trace-6.md) | owners confirmed writes that they could not store |  |
+| [trace-7](bugs/trace-7.md) | a busy visit lost all its files with its host |  |
 | [trace-8](bugs/trace-8.md) | a client that left during a command had no archive for 11 s |  |
 | [trace-9](bugs/trace-9.md) | a proxy that failed during a snapshot blocked the archive for 12 s |  |
 | [trace-10](bugs/trace-10.md) | the former primary of a controller's session is reported as diverged |  |
@@ -693,11 +720,20 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [transfers-1](bugs/transfers-1.md) | pipelined SFTP writes before an EOF or a FIN apply only partly |  |
 | [transfers-2](bugs/transfers-2.md) | `rmdir .` in SFTP succeeds, and the visit is lost |  |
 | [triage-1](bugs/triage-1.md) | a script is not recorded if it is overwritten within a second |  |
+| [triage-2](bugs/triage-2.md) | `ran` named the previous version of a path |  |
+| [triage-3](bugs/triage-3.md) | `ran` spread to other sources' files of the same size |  |
+| [triage-4](bugs/triage-4.md) | `ran` was false for scripts that an interpreter was given |  |
+| [triage-5](bugs/triage-5.md) | a PostgreSQL client's text became SSH and TLS fingerprints |  |
 | [triage-6](bugs/triage-6.md) | a backtest missed escalations that the recorded rules had hidden |  |
+| [triage-7](bugs/triage-7.md) | one session made an indexer and each export need gigabytes |  |
+| [triage-8](bugs/triage-8.md) | MariaDB's own files became an attacker's payloads |  |
 | [triage-9](bugs/triage-9.md) | the webhook cut a command without a mark |  |
 | [triage-10](bugs/triage-10.md) | a restarted webhook posted nothing while a cell was silent |  |
+| [triage-11](bugs/triage-11.md) | after a takeover, the only upload of a content was a `duplicate` |  |
 | [triage-12](bugs/triage-12.md) | a session of a silent cell was reported as absent |  |
 | [triage-13](bugs/triage-13.md) | a bundle had no warning although the log had lost a part of its visit |  |
+| [triage-14](bugs/triage-14.md) | the next connection "wrote" the files of the previous one |  |
+| [triage-15](bugs/triage-15.md) | a file that was written before the handoff was exported twice |  |
 | [unbounded-work](bugs/unbounded-work.md) | rekeys and a deep `cp -r` were not charged to their client |  |
 | [unconfirmed-clock](bugs/unconfirmed-clock.md) | a capture node without cached settings deleted its retention clock |  |
 | [unknown-line](bugs/unknown-line.md) | after keys for a running command, a slot can run another line |  |
