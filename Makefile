@@ -24,6 +24,8 @@ UNIT_TEST := $(GO_TEST) -p $(TEST_JOBS) -parallel $(TEST_JOBS)
 LAB_TEST := $(GO_TEST) $(shell test $(CORE_COUNT) -ge 16 && echo -p 16 -parallel 256 || echo -p 2 -parallel $(CORE_COUNT))
 # The outcomes of these tests depend on the shipped timeouts and vote deadline.
 TIMING_TESTS := WithShippedSettings|TestFullMachineFaults|TestFileTimesSurviveALateReplay|TestConsoleAgreesWithWhatAttackersSaw|TheirProxyAndSlotAreCutOffTogether
+# These fault tests run a second time, with the shipped timeouts.
+SHIPPED_FAULT_TESTS := TestPausedProxyIsTakenOverBeforeItsEviction|TestProxyThatResumesDuringATakeoverForwardsNoInput|TestPartialPartitionLeavesOneOwner|TestFailedPrimaryIsReplacedWithoutReset|TestTakenOverSessionSurvivesItsFullMachine|TestSessionsOutliveTheirStandbysWithoutASwitchProcess|TestReleasedStandbyResumesNoSession
 TIMING_JOBS := $(shell expr 1 + $(CORE_COUNT) / 16)
 # The simulator would take every core from the labs.
 LAB_PACKAGES := $(addprefix ./,$(addsuffix ...,$(filter-out test/simulator/,$(wildcard test/*/))))
@@ -95,6 +97,7 @@ test-lab: test-requirements
 # Waits for all other goals, so that the machine is otherwise idle.
 test-timing: test-requirements | $(patsubst test,test-simulator test-unit test-lab,$(filter-out test-timing,$(MAKECMDGOALS)))
 	$(GO_TEST) -p $(TIMING_JOBS) -parallel $(TIMING_JOBS) -tags embedguest -run '$(TIMING_TESTS)' ./test/checker ./test/e2e ./test/faults
+	$(GO_TEST) -parallel $(TIMING_JOBS) -tags embedguest -run '$(SHIPPED_FAULT_TESTS)' ./test/faults -shipped-timeouts
 
 # Needs the repository's history.
 bin/test/release-%/decoysplice:

@@ -354,3 +354,27 @@ A model that wrote none of the changes restored them as follows, and kept the Mo
 | `TestVisitsSurviveTheirOwnersAndProxies`, last step | The shell that had only read in its slot | That visit is refused like those that wrote, and one that stayed on an emulator is served | That it starts over, which only a controller's visit does now |
 | `TestSlotIsArchivedAtTheEndOfItsFirstConnection` | Deleted with the early job | `TestArchiveHasAJobsWriteThatFollowsTheDeparture`: the same job's write survives the host, and so does a later connection's | An archive without an agent's job, and the refusal after a later connection. `TestKnownIssueOfABusyVisitThatEndsWithItsHost` has the refusal of a dirty visit |
 | `TestArchiveReplacesTheLogUnlessACommandIntervenes` | The slot's creator as the writer | A case with the same conflicts, in which the log stays beside the creator's archive, and the archive after its departure frees it | That the first archive frees the log, which a failover may still need |
+
+## Restored coverage, and slow machines
+
+These had no second reader when they were written. "Mutation" names a change of the product with which the test failed.
+
+| Gap | Test | Mutation |
+|---|---|---|
+| The reader's void record | `TestVoidRecordIsACopyOnlyOfItsRepetition`. The reader still compares the time and type, not the payload | Neither is compared |
+| The end of the pool's open for an obsolete slot | `TestOpenInSlotWaitsForASilentSlotUntilItIsCanceled` | A cancellation counts as an unreachable slot |
+| The checkpoint's size limits, at the standby | `TestOversizedFrameIsRefusedBeforeItsBody`, `TestOversizedPayloadIsRefusedAtItsFirstChunk`, `TestDifferenceStopsGrowingAtTheLimitOfAState` | Each limit is removed |
+| A silent slot whose connection leaves | A case of `TestLoginWaitsForASilentSlotByWhatASwitchWouldLose` | The slot counts as used for good |
+| A refusal after its channel's close | `TestCommandThatIsRefusedAfterItsChannelHasClosedRunsInASlot` | None tried |
+| The lost reply to a claim | `TestMoveOutlastsTheLossOfTheReplyToItsClaim` | None tried |
+| A stop beside a drained standby, without the log | A case of `TestStoppingProxyLeavesItsSessionsToADrainedStandby` | None tried |
+| `FuzzFraming` joined any continuation | Only LF or NUL after CR may continue a submitted request | None tried |
+
+Not restored: the mutant of the product's write barrier, a crash point that certainly follows the old primary's close, a seeded handoff after overlapping sleeps,
+and the bound of 1 s for a copy in the model of `slotarchive`.
+
+| Test | Change | Reason |
+|---|---|---|
+| The harnesses of the shell emulator, `protocoltest`, `sqltest` and MySQL's driver; `compareClients`; `TestChangeOfAnyKeyKeepsSessionsAndVisits` | Deadlines of 1, 2 and 5 minutes are `testenv.HangTimeout`, 10 minutes | They bound a whole test's work, and no assertion uses them |
+| `TestUploadsBeyondTheMemoryLimitKeepSizeAndDigest` | Virtual time | The emulator refuses a command after 2 s of wall time |
+| `endSession` in `node/proxy` | Also accepts "decoy closed", unless the session had ended before the attacker's close | See [CI](ci.md#tests-that-failed-under-load) |

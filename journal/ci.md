@@ -156,3 +156,40 @@ The deliberate defects that prove the checker stay out of the source of the prod
 |---|---|---|
 | bfac338a, at load averages of 100 to 240 | `TestBusySessionsDoNotStallAnother`, with the race detector | Its harness allows 60 s for work on one starved core. It takes 8 s otherwise, with either scheduler. Not changed |
 | e4d91d46 | The linter `unparam` | A test's helper had a constant parameter. Fixed |
+
+## Tests that failed under load
+
+The machine had 32 cores and a load average of 135 to 410 from other work.
+
+| Test | Runs | Cause | Remedy |
+|---|---|---|---|
+| `TestBusySessionsDoNotStallAnother`, race detector | Failed 2 of 3 | 100 sessions finish their scripts on one processor, within their clients' deadline of a minute. Its own measure, CPU time, was a fifth of the limit | `testenv.HangTimeout`; then passed 4 of 4, in 75 to 273 s |
+| MySQL's `TestExchanges`, race detector | Passed 3 of 3 | Its case with compression took 39 s and more, of its connections' minute | The same |
+| `TestOpenSSHClients`, `TestChangeOfAnyKeyKeepsSessionsAndVisits` | Not reproduced | By reading, one deadline covers 200 commands, or all changes | The same |
+| `TestUploadsBeyondTheMemoryLimitKeepSizeAndDigest`, race detector | Passed 3 of 3 | By reading, `runTimeLimit` | Virtual time |
+| `TestErasedControllersRestoreTheNewestCachedSettings`, race detector | Passed 20 of 20, in 9 to 37 s | Not found. Each start of an etcd member took 2 to 6 s | None |
+| `TestAcceptanceOutlastsItsNodes` | Failed 1 of 20 | [A bug of the product](bugs/acceptance-on-one-node.md) | Fixed in the product |
+| `TestHoldTimeoutsShowALackOfFullMachines` | Failed once; every session with a delay of 50 ms in the harness's `Write` | The attacker closed before that call had returned. The decoy's answer to the half-close then gave the reason | `endSession` accepts both reasons |
+| `TestSnapshotShortensNoBlockedTransfer` | Failed once | `freezeTimeout`, 2 s of wall time, also counts a thread's wait for a processor | None |
+| `TestRecordsOfABusyDatabaseHaveEachCommittedRow` | Failed once | By reading, `waitForStops` takes any uninterruptible sleep for a `vfork` once the freeze has lasted 100 ms. A thread that waits for the disk then wakes, in each of 12 attempts | None. To try: check the thread's system call |
+| `TestSMTPClients`, `TestGuests`, the header check's IPv6 case | Not run | | None |
+
+With twelve copies on two saturated cores, 14 of 288 runs of the tests of an acceptance exceeded the capture transport's 3 s for a handshake, or failed at a closed connection.
+
+## The shipped timeouts
+
+`-shipped-timeouts` keeps the shipped standby, takeover and failover timeouts in every lab. With it, all of `test/faults`, except the three tests with 2,000 sessions, passed once
+at a load average of 135 to 340, in 881 s with two labs.
+`test-timing` repeats only seven, those in which a paused or cut-off node lets a timeout decide. They passed ten runs in a row under that load. Repeating all would double the exposure to rare failures.
+
+## The record of clients
+
+`tools/promises` is the recorder of the fault checks. Its run in CI must not depend on the machine's speed, so:
+
+- Each listed fault is applied once, not as many as fit into a duration.
+- Stalls, closes, resource errors and slow recoveries are printed, not judged. At these loads, some runs had logins of 10 to 34 s.
+- A visit counts as lost only if its last read still fails after 90 s.
+- A power loss waits until each thread has stopped. Otherwise a sync that the shutdown interrupts might be confirmed.
+- The self-test injects its errors into a fixed history, since a short run need not have the operations that they alter.
+
+It passed ten runs in a row, one of them on two cores, in 123 to 393 s. Before the replication of slots' writes, a run with three faults lost 11 of 59 visits.

@@ -27,7 +27,7 @@ The hypervisor withheld 96 and 76 CPU seconds in the third pair, and under 3 in 
 
 ## Tests that second readers found weaker
 
-[Changed tests](changed-tests.md) has the coverage that was restored. These remain:
+[Changed tests](changed-tests.md) has the coverage that was restored. These remained, until [a later change](changed-tests.md#restored-coverage-and-slow-machines) restored the last two and the connection that leaves:
 
 - `TestNewDeploymentServesWhileAnOwnerHasNeverStarted` was replaced by its opposite, since that exception lost data.
 - The model of `slotarchive` allows 4.5 s for a copy, not 1 s, but now includes the agent's real schedule.
