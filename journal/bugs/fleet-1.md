@@ -14,3 +14,4 @@ The prompt of a user's `.bashrc` is now chosen by that file's own patterns, whic
 
 **Tests.** `TestTypedSessionsAreHandedOffWithAnyTerminalType`, `TestImitatedTerminalTypesMatchReadlineOrEscalate`, `TestOtherTerminalTypesEscalateBeforeTheirPrompt`.
 The first also passed once with every twelfth name of the image. It uses Telnet and SSH, the latter also with several widths and locales.
+Over SSH it passed once with each of the image's 2,852 names (one session each, without edits), and three times with eight seeds for each imitated type. Those seeds had found [screen-height](screen-height.md).
