@@ -31,7 +31,7 @@ The scripts of `peak.yaml` with a ramp of 15 s and three proxies. One was killed
 
 ## Visits without faults
 
-`soak-visits.yaml --proxies 3 --agents 3 --resource-interval 30s` ran on the shared cores. In its first 78 samples, about 39 minutes, none of 66 resources grew by the checker's rule. A whole hour was not run.
+`soak-visits.yaml --proxies 3 --agents 3 --resource-interval 30s --duration 2700s` ran on the shared cores. None of 66 resources grew, and none of 15,244 sessions failed. The slowest of 29,494 logins took 5.9 s, so [slot-start-1](bugs/slot-start-1.md) did not recur. A whole hour was not run.
 
 ## Earlier observations
 
