@@ -142,6 +142,8 @@ func TestSnapshotDoesNotProlongARunningStatement(t *testing.T) {
 	c := startCluster(t, lab.Options{AgentCount: 3, FullCount: 1, CheapCounts: map[string]int{"postgres": 1}})
 	v := c.newVisitor(t, "postgres")
 	database := v.openClient()
+	// Over 1 MiB of changes are replaced by a snapshot once the slot is idle, which it is during the next statement.
+	database.expectLine("CREATE TABLE t AS SELECT gen_random_uuid() FROM generate_series(1, 80000); SELECT 1", "1")
 	// A restart of the wait would add the 2 s of idleness that precede the snapshot.
 	const sleepSeconds, limitSeconds = 8, 10
 	database.expectLine(fmt.Sprintf("SELECT clock_timestamp() < statement_timestamp() + '%d s' FROM pg_sleep(%d)", limitSeconds, sleepSeconds), "t")
