@@ -378,3 +378,4 @@ and the bound of 1 s for a copy in the model of `slotarchive`.
 | The harnesses of the shell emulator, `protocoltest`, `sqltest` and MySQL's driver; `compareClients`; `TestChangeOfAnyKeyKeepsSessionsAndVisits` | Deadlines of 1, 2 and 5 minutes are `testenv.HangTimeout`, 10 minutes | They bound a whole test's work, and no assertion uses them |
 | `TestUploadsBeyondTheMemoryLimitKeepSizeAndDigest` | Virtual time | The emulator refuses a command after 2 s of wall time |
 | `endSession` in `node/proxy` | Also accepts "decoy closed", unless the session had ended before the attacker's close | See [CI](ci.md#tests-that-failed-under-load) |
+| `TestSnapshotDoesNotProlongARunningStatement` | First writes over 1 MiB | An idle slot whose records are short needs no snapshot any more |

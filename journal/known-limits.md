@@ -18,7 +18,7 @@ The [README](../README.md#known-issues) has the open losses, wrong answers and i
 | Issue | Trigger | Effect | Test |
 |---|---|---|---|
 | [`journal-61`](bugs/journal-61.md) | KVM, other kernels, real NICs, a WAN, or clients other than Linux | They are untested | None: each needs other machines |
-| [`journal-62`](bugs/journal-62.md) | Hours of visits | A leak is not excluded: in [the only hour](final-promise-check.md#soaks), faults restarted the nodes, and three memory figures grew | None |
+| [`journal-62`](bugs/journal-62.md) | Hours of visits | A slow leak is not excluded: nothing grew in [45 minutes without faults](limits-check.md), and no longer soak has run | None |
 
 ## Narrower cases
 
@@ -65,4 +65,5 @@ Some fixes leave a narrower case, without a test:
 - Without root or before Linux 6.6, each output of a slot [waits 3 ms for each 1,000 of its files](slot-scan.md). A restore from records can show older access times.
 - A database's [late start](bugs/fleet-2.md) needs the server's own executable and libraries, and its seed the database's client. It changes the [link count and size](bugs/fleet-8.md) of its directories, and `ps` shows a [constant CPU time](bugs/services-1.md).
 - A local database client needs an account's [first fixed password](bugs/connectors-9.md) if only an emulator has seen a login with another.
+- On a host whose processors or disk are saturated, a slot's [freeze can fail](ci.md#tests-that-failed-under-load), and with it that snapshot or scan.
 - `config apply` [removes a switch](bugs/health-leads.md) that is still routed to, whose sessions then hang.
