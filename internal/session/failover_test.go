@@ -1,12 +1,13 @@
 package session
 
 import (
-	"decoysplice/internal/session/transcript"
 	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"decoysplice/internal/session/transcript"
 )
 
 var errDecoyCrashed = errors.New("crash")
