@@ -99,7 +99,20 @@ One client in a lab with three agents, on 6 cores of a 32-core AMD EPYC VM, agai
 | CPU time of proxies, agents and hosts for a small shell's read; write | 5.8; 9.5 | 4.2; 5.1 | 11; 29 | 7.4; 7.6 |
 | A trigger's reply, and how many of 30 came within 20 ms | 16.4, 21 | 12.6, 25 | 30.8, 1 | 30.7, 4 |
 
-So a write costs about 2 ms more than a read in a small shell, and 4 ms in a database. Spliced replies, which now wait for two round trips, and the rate of unnoticed handoffs under a workload were not measured.
+So a write costs about 2 ms more than a read in a small shell, and 4 ms in a database. Spliced replies, which now wait for two round trips, were not measured.
+
+**Under a workload, fewer handoffs are unnoticed.** These are three alternating pairs on an otherwise idle 32-core AMD EPYC VM, of `peak-visits.yaml --scale 0.15 --warmup 60s --duration 45s --pacing=false`. They compare all changes since 5e986ed4, not this one alone. No run had a violation. In the third run of 848f7e82, the hypervisor withheld 505 s of processor time, and in the others 2 to 68 s.
+
+| | 848f7e82 | 5e986ed4 |
+|---|---|---|
+| Unnoticed handoffs, of 93 | 75, 84, 63% | 96, 96, 95% |
+| Of the 13 in a database | 0, 0, 0 | 11, 11, 11 |
+| Of the other 80 | 70, 78, 59 | 78, 78, 77 |
+| Within 150 ms | 90, 94, 88% | 99, 100, 99% |
+| Added delay of ordinary exchanges at p99, ms | 41, 22, 70 | 20, 29, 27 |
+| CPU seconds, without the generator | 342, 297, 358 | 279, 321, 309 |
+
+No database's handoff is unnoticed any more. The likely cause, which was not profiled, is that the trigger's reply waits for the [base](slot-scan.md#costs): 11 to 29 ms in PostgreSQL and 60 to 150 ms in MariaDB. To try: take and compress the base while the slot is still free, so that a handoff scans only the replay's changes.
 
 **Availability.** A slot's replies wait while its proxy reaches no majority of the owners. They went on before, since the visit was dirty.
 
