@@ -379,3 +379,4 @@ and the bound of 1 s for a copy in the model of `slotarchive`.
 | `TestUploadsBeyondTheMemoryLimitKeepSizeAndDigest` | Virtual time | The emulator refuses a command after 2 s of wall time |
 | `endSession` in `node/proxy` | Also accepts "decoy closed", unless the session had ended before the attacker's close | See [CI](ci.md#tests-that-failed-under-load) |
 | `TestSnapshotDoesNotProlongARunningStatement` | First writes over 1 MiB | An idle slot whose records are short needs no snapshot any more |
+| `TestMovedSessionContinuesWhenItsWindowOpens`, `TestLastReplySurvivesItsProxy` | Their Telnet client drops a NUL after a CR | One run had one byte too many, which it did not print. The encoder sends that NUL, as telnetd does, if an output ends between CR and LF |

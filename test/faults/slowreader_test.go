@@ -31,7 +31,10 @@ func (l terminal) readUntil(suffix string) (text string, _ error) {
 		if err != nil {
 			return received.String(), fmt.Errorf("after %d bytes without %q: %w", received.Len(), suffix, err)
 		}
-		received.WriteByte(next)
+		// As with telnetd, a NUL follows a CR that ends a read from the terminal. A client does not display it.
+		if next != 0 || !strings.HasSuffix(received.String(), "\r") {
+			received.WriteByte(next)
+		}
 	}
 	return received.String(), nil
 }
